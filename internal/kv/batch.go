@@ -67,7 +67,7 @@ type applyState struct {
 // NewBatch returns an empty batch. A shard has at most one batch at a time.
 func (sh *Shard) NewBatch() *Batch {
 	current, memory := sh.State(), batchMemoryPool.Get().(*batchMemory)
-	return &Batch{shard: sh, memory: memory, view: view{db: sh.store.db, buffer: sh.buffer, pendingRecords: &memory.records}, state: &wire.ShardState{
+	b := &Batch{shard: sh, memory: memory, view: view{db: sh.store.db, buffer: sh.buffer, pendingRecords: &memory.records}, state: &wire.ShardState{
 		Shard:                  current.Shard,
 		AppliedIndex:           current.AppliedIndex,
 		AppliedTerm:            current.AppliedTerm,
@@ -82,7 +82,10 @@ func (sh *Shard) NewBatch() *Batch {
 		CanonicalIdStartMs:     current.CanonicalIdStartMs,
 		IsCorrupt:              current.IsCorrupt,
 		PendingReconfiguration: current.PendingReconfiguration,
+		HashHeaderNamespaces:   current.HashHeaderNamespaces,
 	}}
+	b.view.auxiliary = auxiliaryReader{view: &b.view, shard: sh, source: sourceLatest}
+	return b
 }
 
 // SetDescriptor replaces the shard's descriptor with a copy of descriptor.
@@ -190,11 +193,11 @@ func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [
 	return results, nil
 }
 
-// getRow is view.getRow through the row cache. Only this batch can change the shard, so any
+// getRow is view.getRow through the row cache, and resolves the row. Only this batch can change the shard, so any
 // iterator is current.
 func (b *Batch) getRow(key []byte) (layout.Row, error) {
 	if pending, found := b.view.pendingRows.getRow(key); found {
-		return pending, nil
+		return b.view.auxiliary.resolveRowAt(key, pending), nil
 	}
 	stored, epoch, found := b.shard.cache.GetRow(key, &b.shard.applyBuffers)
 	if !found {
@@ -204,6 +207,7 @@ func (b *Batch) getRow(key []byte) (layout.Row, error) {
 		}
 		b.shard.cache.FillRow(key, stored, epoch, &b.shard.applyBuffers)
 	}
+	stored = b.view.auxiliary.resolveRowAt(key, stored)
 	// No meter may count a dead row, so each large one is loaded only once.
 	if len(stored.Value) >= minDeletedExpiredBytes && stored.IsExpired(b.state.TimeMs) {
 		b.getBatchRows().setRow(bytes.Clone(key), layout.Row{})
@@ -307,8 +311,11 @@ func (b *Batch) writePrefixDeletion(batch *pebble.Batch, prefix []byte) error {
 	}
 	var keys [][]byte
 	end := layout.GetPrefixEnd(prefix)
+	// The deletion can include a hash's header, without which its expired fields would be live again.
+	deleted := scanRange{lower: prefix, upper: end, maxKeyCount: maxPointDeletions}
+	deleted.includesExpiredRows = b.shard.mayHaveHashHeaders(layout.GetNamespaceID(prefix))
 	// Past the limit on bytes, only an empty range needs no range tombstone.
-	next, err := b.visitCommittedRows(prefix, end, maxPointDeletions, func(key []byte, stored layout.Row) bool {
+	next, err := b.visitCommittedRows(deleted, func(key []byte, stored layout.Row) bool {
 		keys = append(keys, bytes.Clone(key))
 		b.pointDeletionBytes += len(key) + len(stored.Value)
 		return b.pointDeletionBytes <= maxPointDeletionBytes

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 
+	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -35,7 +36,10 @@ func (r *PendingRead) planGets(calls []ReadCall, state *wire.ShardState) (count 
 		r.gets[count].SortKey = calls[count].Operation.SortKey
 	}
 	v.keyBuffer = partition{hash: first.Hash, namespaceID: r.namespaceID, key: first.Operation.PartitionKey}.appendRowKey(v.keyBuffer[:0], nil)
-	step := readStep{state: state, cacheEpoch: first.Shard.cache.GetRows(v.keyBuffer, r.gets[:count], &v.cacheBuffers)}
+	step := readStep{call: first, state: state, cacheEpoch: first.Shard.cache.GetRows(v.keyBuffer, r.gets[:count], &v.cacheBuffers)}
+	if first.Shard.mayHaveHashHeaders(r.namespaceID) {
+		v.resolveCachedGets(&step, r.gets[:count])
+	}
 	for index := range count {
 		get := &r.gets[index]
 		step.call = &calls[index]
@@ -52,4 +56,15 @@ func (r *PendingRead) planGets(calls []ReadCall, state *wire.ShardState) (count 
 	}
 	clear(r.gets[:count])
 	return count
+}
+
+// resolveCachedGets takes gets of the partition in v.keyBuffer. A hit needs the header of its hash to be cached too.
+func (v *view) resolveCachedGets(step *readStep, gets []cache.Get) {
+	v.auxiliary.startRead(step, sourceCache)
+	for index := range gets {
+		if get := &gets[index]; get.IsHit {
+			get.Row = v.auxiliary.resolveRow(v.keyBuffer, get.SortKey, get.Row)
+			get.IsHit = !v.auxiliary.hasCacheMiss
+		}
+	}
 }

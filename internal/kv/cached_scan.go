@@ -24,7 +24,8 @@ func (v *view) executeCachedScan(namespaceID uint32, step *readStep, budget *res
 	page := newScanPage(partition{hash: call.Hash, namespaceID: namespaceID, key: call.Operation.PartitionKey}, call.Operation)
 	call.resetResult()
 	defer page.releaseBuffer()
-	err := page.fillFromCache(*step, &v.arena)
+	v.auxiliary.startRead(step, sourceCache)
+	err := page.fillFromCache(*step, v)
 	isHit := err == nil && call.Shard.cache.GetEpoch(call.Hash) == step.cacheEpoch
 	costBytes := (page.itemCount + page.skippedRowCount) * resultOverheadBytes
 	if isHit {
@@ -45,15 +46,16 @@ func (v *view) executeCachedScan(namespaceID uint32, step *readStep, budget *res
 }
 
 // fillFromCache returns cache.ErrNotCached unless it has completed the page.
-func (p *scanPage) fillFromCache(step readStep, values *arena) error {
+func (p *scanPage) fillFromCache(step readStep, v *view) error {
 	p.isFromCache = true
-	return step.call.Shard.cache.ScanRows(p.Scan, func(cursor cache.Cursor) error {
+	return v.auxiliary.scanCachedRows(p.Scan, func(cursor cache.Cursor) error {
 		return p.fill(func() (position cursorPosition, err error) {
 			if position.key, position.row, err = cursor.ReadNextRow(); position.row.Version == 0 {
 				position.state = cursorExhausted
 			}
+			position.row = v.auxiliary.resolveRow(p.Prefix, position.key, position.row)
 			return position, err
-		}, step, values)
+		}, step, &v.arena)
 	})
 }
 
@@ -64,13 +66,14 @@ type scanRecorder struct {
 	isExhausted bool
 }
 
-// advanceScanner records and returns the next position, whose key is a sort key.
+// advanceScanner records the next row as it is stored, and returns it resolved. The position's key is a sort key.
 func (r *scanRecorder) advanceScanner(scanner *rowScanner, partitionPrefix []byte) (cursorPosition, error) {
-	position, err := scanner.readNext()
+	position, err := scanner.readNextStored()
 	if err == nil && position.state != cursorExhausted {
 		position.key = position.key[len(partitionPrefix):]
 	}
 	r.observePosition(position)
+	position.row = scanner.auxiliary.resolveRow(partitionPrefix, position.key, position.row)
 	return position, err
 }
 

@@ -23,7 +23,8 @@ func (b *Batch) verifyDeadRange() error {
 	if previous := lower[:len(lower)-1]; lower[len(previous)] == 0 {
 		lower = previous
 	}
-	next, err := b.visitCommittedRows(lower, unverified.Upper, maxVerifiedKeys, limitVisitedBytes(func([]byte, layout.Row) {}))
+	keys := scanRange{lower: lower, upper: unverified.Upper, maxKeyCount: maxVerifiedKeys}
+	next, err := b.visitCommittedRows(keys, limitVisitedBytes(func([]byte, layout.Row) {}))
 	if next == nil {
 		b.shard.cache.SetUnverifiedRange(nil)
 	} else {
@@ -33,12 +34,12 @@ func (b *Batch) verifyDeadRange() error {
 }
 
 // visitCommittedRows is view.visitRows within one partition, except that it may omit expired rows.
-func (b *Batch) visitCommittedRows(lower, upper []byte, maxKeyCount int, visit rowVisitor) (next []byte, err error) {
-	scanner, err := b.view.startScan(b.shard, readStep{state: b.state, batch: b},
-		scanRange{lower: lower, upper: upper, maxKeyCount: maxKeyCount, ignoresPendingRows: true})
+func (b *Batch) visitCommittedRows(keys scanRange, visit rowVisitor) (next []byte, err error) {
+	keys.ignoresPendingRows = true
+	scanner, err := b.view.startScan(b.shard, readStep{state: b.state, batch: b}, keys)
 	if err != nil {
 		return nil, err
 	}
 	defer scanner.stop()
-	return visitPositions(scanner.readNext, visit)
+	return visitPositions(scanner.readNextStored, visit)
 }

@@ -28,6 +28,7 @@ type keyListing struct {
 	step        readStep
 	namespaceID uint32
 	cursor      *shardSegments
+	auxiliary   *auxiliaryReader
 	// rows and lists keep their buffers between calls of listHash.
 	rows, lists keyRange
 
@@ -58,17 +59,17 @@ func (v *view) executeKeyListing(namespaceID uint32, step readStep, budget *resp
 		return err
 	}
 	defer v.cursor.stop()
-	listing := newKeyListing(&v.cursor, namespaceID, step)
+	listing := newKeyListing(v, namespaceID, step)
 	err := listing.fillPage(call.Hash, suffix[min(len(suffix), layout.NamespaceBytes):])
 	call.Result.Detail, call.Result.Version, call.LastHash = listing.page, uint64(listing.stepCount), step.state.Shard.HashRange.Last
 	return err
 }
 
-func newKeyListing(cursor *storedCursor, namespaceID uint32, step readStep) *keyListing {
-	segments := &shardSegments{storedSegments: storedSegments{cursor}}
+func newKeyListing(v *view, namespaceID uint32, step readStep) *keyListing {
+	segments := &shardSegments{storedSegments: storedSegments{&v.cursor}}
 	segments.shardLower, segments.shardUpper = rowSegment.getBounds(step.state.Shard.HashRange)
 	return &keyListing{
-		step: step, namespaceID: namespaceID, cursor: segments, page: &wire.ResultDetail{},
+		step: step, namespaceID: namespaceID, cursor: segments, auxiliary: &v.auxiliary, page: &wire.ResultDetail{},
 		limit:   int(min(cmp.Or(step.call.Operation.GetOptions().GetLimit(), wire.DefaultScanLimit), wire.MaxScanLimit)),
 		skipped: newSkipBudget(step.call.Hash),
 	}

@@ -142,6 +142,7 @@ func (r *keyRange) visitRow(key []byte, stored layout.Row) ([]byte, error) {
 		return nil, engine.MarkCorruption(err)
 	}
 	step := r.listing.step
+	stored = r.listing.auxiliary.resolveRowAt(key, stored)
 	redisKey, prefixBytes := rediscmd.FindKeyOfRow(decoded.name, decoded.suffix)
 	isList, hasSuffix, isLive := wire.IsListNamespace(decoded.namespaceID), len(decoded.suffix) > prefixBytes, stored.IsLive(step.state.TimeMs)
 	keyPrefix := key[:len(key)-len(decoded.suffix)+prefixBytes]

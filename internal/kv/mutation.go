@@ -172,7 +172,7 @@ func (b *Batch) putRow(key []byte, updated layout.Row) (replaced layout.Row) {
 	b.state.LastVersion++
 	updated.Version = b.state.LastVersion
 	b.endWatchesOfRow(key)
-	return b.view.pendingRows.setRow(key, updated)
+	return b.view.pendingRows.setRow(key, b.adaptToHashHeader(key, updated))
 }
 
 // checkCondition returns nil if the operation's condition holds. A version of 0 means an absent key.

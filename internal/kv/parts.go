@@ -92,6 +92,7 @@ func (b *Batch) commitPartIfFull() error {
 	b.state.AppliedIndex, b.state.AppliedTerm, b.takenFragmentCount = kept.previousIndex, kept.previousTerm, 0
 	err = b.Commit()
 	*b = *shard.NewBatch()
+	b.view.auxiliary.view = &b.view
 	b.applyState, b.state.AppliedIndex, b.state.AppliedTerm = kept, index, term
 	if err == nil && shard.store.afterPart != nil {
 		err = shard.store.afterPart()

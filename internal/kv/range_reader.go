@@ -30,6 +30,7 @@ type RangeReader struct {
 	snapshot  Snapshot
 	segments  []segment
 	hashRange *wire.HashRange
+	filter    deadRowFilter
 	// RefusesLists fails a read that reaches a row of a Redis list, for a caller that would omit such rows.
 	RefusesLists bool
 }
@@ -61,6 +62,8 @@ func (s *Snapshot) NewRangeReader(request *wire.OpenRangeRequest) (*RangeReader,
 	}
 	reader := &RangeReader{snapshot: *s, segments: []segment{rowSegment}, hashRange: hashRange}
 	reader.snapshot.state = &wire.ShardState{Shard: &wire.ShardDescriptor{HashRange: positions}, TimeMs: s.state.TimeMs}
+	reader.snapshot.state.HashHeaderNamespaces = s.state.HashHeaderNamespaces
+	reader.filter = deadRowFilter{reader: s.snapshot.Reader(), state: reader.snapshot.state}
 	var err error
 	if !request.RowsOnly {
 		reader.segments, err = listSegments(s.snapshot.Reader(), positions)
@@ -116,13 +119,16 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 	switch {
 	case err != nil:
 		return engine.MarkCorruption(err)
-	case decoded.namespaceID == stagingNamespaceID || decoded.isSharedResult():
+	case decoded.namespaceID == stagingNamespaceID || decoded.isSharedResult() || decoded.segment == rowSegment && isAuxiliaryKey(key):
 	case decoded.segment == rowSegment && r.RefusesLists && wire.IsListNamespace(decoded.namespaceID):
 		response.Failure = wire.NewFailure(wire.CodeInvalidArgument, "the cluster has Redis lists, which the calling release does not know; upgrade the kvgate executable")
 	case decoded.segment == rowSegment && r.hashRange.Contains(decoded.position):
 		stored, err := layout.DecodeRow(layout.TrimChecksum(value)) // visitEntries has verified it.
 		if err != nil {
 			return engine.MarkCorruption(err)
+		}
+		if stored, err = r.filter.resolveRow(key, stored); err != nil {
+			return err
 		}
 		fillBackupRow(scratch, decoded, stored)
 		response.RowCount++

@@ -78,6 +78,7 @@ func (v *view) executeCachedRedisRead(namespaceID uint32, step *readStep, budget
 	rows := v.getRedisState().startRead(v, target, *step)
 	defer rows.release()
 	rows.isCacheOnly = true
+	v.auxiliary.startRead(step, sourceCache)
 	outcome := v.runRedisRead(rows)
 	step.recordsScans, step.load = rows.step.recordsScans, rows.step.load
 	// Hits never use up the budget, so the first call is served even if it is a miss.

@@ -2,9 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"errors"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
@@ -29,6 +26,9 @@ func (l redisListRows) getPartition() partition {
 // Get returns an element only if its header contains it, from wire.EntryVersion4 on. Replicas differ in the others.
 func (l redisListRows) Get(sortKey []byte) (rediscmd.Row, bool) {
 	decoded := rediscmd.DecodeListRowKey(l.rows.target.key, sortKey)
+	if len(sortKey) == len(decoded.HeaderSortKey)+1 && wire.RuleHashHeader.IsActive(l.rows.GetEntryVersion()) {
+		return rediscmd.Row{}, false // This is the key of an auxiliary row.
+	}
 	if !decoded.IsElement || l.rows.GetEntryVersion() < wire.EntryVersion4 {
 		return l.rows.getRow(l.getPartition(), sortKey)
 	}
@@ -53,53 +53,13 @@ func (l redisListRows) Put(sortKey []byte, row rediscmd.Row) {
 	l.rows.setRow(l.getPartition(), sortKey, layout.Row{Value: row.Value, ExpiresAtMs: row.ExpiresAtMs})
 }
 
-func (l redisListRows) Delete(sortKey []byte)      { l.rows.deleteRow(l.getPartition(), sortKey) }
-func (l redisListRows) DeletePrefix(prefix []byte) { l.rows.deletePrefix(l.getPartition(), prefix) }
+func (l redisListRows) Delete(sortKey []byte) { l.rows.deleteRow(l.getPartition(), sortKey) }
 
-// A deadRowFilter recognizes the stored rows that no operation can read: expired rows, and list elements that
-// no live header contains. A push overwrites such an element before a header contains it again, so replicas
-// may differ in them.
-type deadRowFilter struct {
-	reader pebble.Reader
-	state  *wire.ShardState
-	// extent is that of the header at headerKey, and is empty unless that is live.
-	headerKey []byte
-	extent    rediscmd.ListExtent
-}
-
-func (f *deadRowFilter) isDead(key []byte, stored layout.Row) (bool, error) {
-	// A restore may load elements before their header.
-	if !wire.IsListNamespace(layout.GetNamespaceID(key)) || f.state.Restore.GetLocked() {
-		return stored.IsExpired(f.state.TimeMs), nil
+// DeletePrefix keeps the key's hash header, which has the same prefix.
+func (l redisListRows) DeletePrefix(prefix []byte) {
+	key, header := l.rows.findHashHeader(prefix)
+	if l.rows.deletePrefix(l.getPartition(), prefix); header.Version != 0 {
+		header.Value = bytes.Clone(header.Value)
+		l.rows.view.pendingRows.setRow(key, layout.Row(header))
 	}
-	decoded, err := decodeDataKey(key)
-	if err != nil {
-		return false, err
-	}
-	row := rediscmd.DecodeListRowKey(decoded.name, decoded.suffix)
-	if !row.IsElement {
-		return stored.IsExpired(f.state.TimeMs), nil
-	}
-	if headerKey := key[:len(key)-len(decoded.suffix)+len(row.HeaderSortKey)]; !bytes.Equal(headerKey, f.headerKey) {
-		if f.extent, err = f.loadExtent(headerKey); err != nil {
-			return false, err
-		}
-		f.headerKey = append(f.headerKey[:0], headerKey...)
-	}
-	return !f.extent.Contains(row.Position), nil
-}
-
-func (f *deadRowFilter) loadExtent(headerKey []byte) (rediscmd.ListExtent, error) {
-	encoded, closer, err := f.reader.Get(headerKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return rediscmd.ListExtent{}, nil
-	} else if err != nil {
-		return rediscmd.ListExtent{}, err
-	}
-	defer closer.Close()
-	header, err := decodeStoredRow(headerKey, encoded)
-	if err != nil || !header.IsLive(f.state.TimeMs) {
-		return rediscmd.ListExtent{}, err
-	}
-	return rediscmd.DecodeListExtent(header.Value), nil
 }

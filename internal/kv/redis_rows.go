@@ -21,7 +21,7 @@ type redisRows struct {
 	nowMs uint64
 	// meter is charged for every access, but for no dead row. Once it is exceeded, the program sees no rows and writes none.
 	meter *wire.WorkMeter
-	// startVersion is below the version of exactly the rows that the program has put.
+	// Only rows that the program has put have a version above startVersion.
 	startVersion uint64
 	// lastLarge is the row that the latest access has got, if that is large. Its value is valid until the next access, so
 	// consecutive reads of one row load it and cost its length only once.
@@ -100,6 +100,12 @@ func (r *redisRows) getRow(target partition, sortKey []byte) (rediscmd.Row, bool
 	if !isKnown {
 		stored = r.fetchRow(target, sortKey)
 	}
+	// A batch resolves the rows that it returns.
+	if stored.Version != 0 && r.step.batch == nil && r.shard.mayHaveHashHeaders(target.namespaceID) {
+		r.view.redis.keyBuffer = target.appendRowKey(r.view.redis.keyBuffer[:0], nil)
+		stored = r.view.auxiliary.resolveRow(r.view.redis.keyBuffer, sortKey, stored)
+		r.hasCacheMiss = r.hasCacheMiss || r.view.auxiliary.hasCacheMiss
+	}
 	if !r.observeRow(stored) {
 		stored = layout.Row{}
 	}
@@ -174,9 +180,10 @@ func (r *redisRows) chargeRead(sortKey []byte, live layout.Row) bool {
 }
 
 func (r *redisRows) scanCachedRows(keys cache.Scan, visit func(sortKey []byte, row rediscmd.Row) bool) {
-	r.hasCacheMiss = r.step.cacheEpoch%2 == 1 || r.shard.cache.ScanRows(keys, func(cursor cache.Cursor) error {
+	r.hasCacheMiss = r.step.cacheEpoch%2 == 1 || r.view.auxiliary.scanCachedRows(keys, func(cursor cache.Cursor) error {
 		for {
 			sortKey, cached, err := cursor.ReadNextRow()
+			cached = r.view.auxiliary.resolveRow(keys.Prefix, sortKey, cached)
 			if cached.Version == 0 || r.observeRow(cached) && (!r.chargeRead(sortKey, cached) || !visit(sortKey, r.convertRow(cached))) {
 				return err
 			}
@@ -220,8 +227,15 @@ func (r *redisRows) Put(sortKey []byte, updated rediscmd.Row) {
 	r.setRow(r.target, sortKey, stored)
 }
 
-func (r *redisRows) Delete(sortKey []byte)      { r.deleteRow(r.target, sortKey) }
-func (r *redisRows) DeletePrefix(prefix []byte) { r.deletePrefix(r.target, prefix) }
+func (r *redisRows) Delete(sortKey []byte) { r.deleteRow(r.target, sortKey) }
+
+// DeletePrefix charges nothing for the key's hash header, since replicas differ in the expired ones.
+func (r *redisRows) DeletePrefix(prefix []byte) {
+	r.deletePrefix(r.target, prefix)
+	if key, header := r.findHashHeader(prefix); header.Version != 0 {
+		r.view.pendingRows.setRow(key, layout.Row{})
+	}
+}
 
 // setRow charges only the growth of a value that the program has put before, since the earlier one is never committed.
 func (r *redisRows) setRow(target partition, sortKey []byte, stored layout.Row) {

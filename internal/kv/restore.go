@@ -121,7 +121,8 @@ func (b *Batch) loadEntries(entries *wire.BackupEntries, hashRange *wire.HashRan
 	}
 	for _, entry := range entries.GetRows() {
 		loaded := layout.Row{Version: entry.Version, ExpiresAtMs: entry.ExpiresAtMs, Value: entry.Value}
-		if loaded.IsHashExpiry = entry.IsHashExpiry && b.state.EntryVersion >= wire.EntryVersion2; loaded.IsLive(b.state.TimeMs) {
+		loaded.IsHashExpiry = entry.IsHashExpiry && entry.ExpiresAtMs != 0 && b.state.EntryVersion >= wire.EntryVersion2
+		if loaded.IsLive(b.state.TimeMs) {
 			b.view.pendingRows.setRow(newPartition(entry.NamespaceId, entry.PartitionKey).encodeRowKey(entry.SortKey), loaded)
 		}
 	}
@@ -157,6 +158,8 @@ func (b *Batch) checkEntries(entries *wire.BackupEntries, hashRange *wire.HashRa
 	}
 	for _, entry := range entries.GetRows() {
 		sortKey := entry.SortKey
+		isAuxiliary := wire.RuleHashHeader.IsActive(b.state.EntryVersion) && wire.IsListNamespace(entry.NamespaceId) &&
+			isAuxiliaryKey(newPartition(entry.NamespaceId, entry.PartitionKey).encodeRowKey(sortKey))
 		if b.state.EntryVersion >= wire.EntryVersion3 && wire.IsListNamespace(entry.NamespaceId) {
 			// The position of an element does not count toward the limit.
 			if decoded := rediscmd.DecodeListRowKey(entry.PartitionKey, sortKey); decoded.IsElement {
@@ -164,7 +167,7 @@ func (b *Batch) checkEntries(entries *wire.BackupEntries, hashRange *wire.HashRa
 			}
 		}
 		if !isValidPartition(entry.NamespaceId, entry.PartitionKey) || len(sortKey) > wire.MaxKeyBytes || len(entry.Value) > wire.MaxValueBytes ||
-			entry.Version == 0 || entry.Version > b.state.LastVersion {
+			entry.Version == 0 || entry.Version > b.state.LastVersion || isAuxiliary {
 			return wire.NewFailure(wire.CodeInvalidArgument, "the row with partition_key=%.100q, sort_key=%.100q and version=%d is invalid",
 				entry.PartitionKey, entry.SortKey, entry.Version)
 		}

@@ -18,6 +18,7 @@ const (
 // the dead rows that earlier scans have passed. It may omit any row that is not live.
 type rowScanner struct {
 	store           *Store
+	auxiliary       *auxiliaryReader
 	stored          storedSegments
 	committedRanges cache.CommittedDeadRanges
 	committed       skippingCursor
@@ -43,6 +44,8 @@ type scanRange struct {
 	maxKeyCount int
 	// ignoresPendingRows selects the committed rows alone.
 	ignoresPendingRows bool
+	// includesExpiredRows skips only the ranges that have no row at all.
+	includesExpiredRows bool
 }
 
 // startScan returns the view's scanner, which must be stopped before the view is used again. It reads
@@ -64,10 +67,15 @@ func (v *view) startScan(shard *Shard, step readStep, keys scanRange) (*rowScann
 	}
 	s.stored.storedCursor, v.cursor.remainingKeyCount = &v.cursor, keys.maxKeyCount+1
 	s.store = shard.store
+	s.auxiliary = &v.auxiliary
+	timeMs := step.state.TimeMs
+	if keys.includesExpiredRows {
+		timeMs = 0
+	}
 	s.committedRanges.SelectPartition(shard.cache, keys.lower, step.batch != nil)
-	s.committed.reset(&s.stored, &s.committedRanges, epoch, step.state.TimeMs)
+	s.committed.reset(&s.stored, &s.committedRanges, s.auxiliary, epoch, timeMs)
 	if s.top, s.layerCount = &s.committed, 0; !keys.ignoresPendingRows {
-		s.addLayers(v.pendingRows, step.state.TimeMs)
+		s.addLayers(v.pendingRows, timeMs)
 	}
 	s.startSteps = s.top.countSteps()
 	s.top.startSegment(keys.lower, keys.upper, keys.reverse)
@@ -81,11 +89,18 @@ func (s *rowScanner) addLayers(pending *overlay, timeMs uint64) {
 	s.addLayers(pending.parent, timeMs)
 	layer := &s.layers[s.layerCount]
 	layer.merged = mergedCursor{stored: s.top, pending: pending}
-	layer.skipping.reset(&layer.merged, &pending.deadRanges, 0, timeMs)
+	layer.skipping.reset(&layer.merged, &pending.deadRanges, s.auxiliary, 0, timeMs)
 	s.top, s.layerCount = &layer.skipping, s.layerCount+1
 }
 
+// readNext returns each row with its effective version and expiry time.
 func (s *rowScanner) readNext() (cursorPosition, error) {
+	position, err := s.readNextStored()
+	position.row = s.auxiliary.resolveRowAt(position.key, position.row)
+	return position, err
+}
+
+func (s *rowScanner) readNextStored() (cursorPosition, error) {
 	return s.top.readNext()
 }
 
@@ -108,7 +123,7 @@ func (s *rowScanner) releaseReferences() {
 	s.store, s.committedRanges = nil, cache.CommittedDeadRanges{}
 	for index := range s.layers {
 		s.layers[index].merged = mergedCursor{}
-		s.layers[index].skipping.reset(nil, nil, 0, 0)
+		s.layers[index].skipping.reset(nil, nil, nil, 0, 0)
 	}
 }
 

@@ -139,7 +139,10 @@ func (r *SavedReplica) VisitRows(visit func(*wire.BackupRow) error) (err error) 
 			return err
 		}
 		isDead, err := filter.isDead(iterator.Key(), stored)
-		if err == nil && !isDead && decoded.namespaceID != stagingNamespaceID {
+		if err == nil {
+			stored, err = filter.resolveRow(iterator.Key(), stored)
+		}
+		if err == nil && !isDead && decoded.namespaceID != stagingNamespaceID && !isAuxiliaryKey(iterator.Key()) {
 			fillBackupRow(row, decoded, stored)
 			err = visit(row)
 		}

@@ -22,6 +22,8 @@ type Shard struct {
 	deletionWatermarkMs atomic.Uint64
 	// commitTimeMs is the replicated time of the newest commit, stored before its rows are visible.
 	commitTimeMs atomic.Uint64
+	// hashHeaderNamespaces is that field of the state, raised before a header is visible.
+	hashHeaderNamespaces atomic.Uint64
 	// restoreStepCount counts the restore steps that this process has applied, before they are visible.
 	restoreStepCount atomic.Uint64
 	// reclaimedBytes counts the values that DeleteExpired has deleted.
@@ -44,6 +46,7 @@ type Shard struct {
 func (s *Store) newShard(state *wire.ShardState) *Shard {
 	shard := &Shard{store: s, cache: s.rowCache.NewShard(), buffer: s.engine.NewWriteBuffer()}
 	shard.valueChanges.initialIndex = state.AppliedIndex
+	shard.hashHeaderNamespaces.Store(state.HashHeaderNamespaces)
 	shard.state.Store(state)
 	return shard
 }

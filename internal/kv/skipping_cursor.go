@@ -33,8 +33,9 @@ type deadRangeIndex interface {
 // A skippingCursor returns the positions of source outside the known dead ranges, and records the
 // costly ones that it finds. So only the first scan that meets a dead key pays for it.
 type skippingCursor struct {
-	source segmentCursor
-	index  deadRangeIndex
+	source    segmentCursor
+	index     deadRangeIndex
+	auxiliary *auxiliaryReader
 	// remaining has the keys after the current segment, and the epoch and time at which source is read.
 	remaining cache.DeadRange
 	reverse   bool
@@ -54,8 +55,11 @@ type skippingCursor struct {
 }
 
 // reset keeps the cursor's buffers.
-func (c *skippingCursor) reset(source segmentCursor, index deadRangeIndex, epoch, timeMs uint64) {
-	*c = skippingCursor{source: source, index: index, remaining: cache.DeadRange{Epoch: epoch, TimeMs: timeMs}, runStart: c.runStart, runEnd: c.runEnd}
+func (c *skippingCursor) reset(source segmentCursor, index deadRangeIndex, auxiliary *auxiliaryReader, epoch, timeMs uint64) {
+	*c = skippingCursor{
+		source: source, index: index, auxiliary: auxiliary, remaining: cache.DeadRange{Epoch: epoch, TimeMs: timeMs},
+		runStart: c.runStart, runEnd: c.runEnd,
+	}
 }
 
 func (c *skippingCursor) startSegment(lower, upper []byte, reverse bool) {
@@ -123,6 +127,7 @@ func (c *skippingCursor) skipRange(dead cache.DeadRange) {
 }
 
 func (c *skippingCursor) observePosition(position cursorPosition) {
+	position.row.ExpiresAtMs = c.auxiliary.findFinalExpiry(position.key, position.row)
 	isLive := position.row.IsLive(c.remaining.TimeMs)
 	c.runEnd, c.hasRunEnd = c.appendBound(c.runEnd[:0], position.key, !isLive), true
 	if isLive {

@@ -98,9 +98,18 @@ func (s *Snapshot) Checksum(ctx context.Context) (uint64, error) {
 }
 
 func addEntryToChecksum(digest *xxhash.Digest, key, value []byte) error {
-	if key[0] == tableRows {
+	switch {
+	case key[0] == tableRows && isHashHeaderKey(key):
+		header, err := decodeStoredRow(key, value)
+		if err != nil {
+			return err
+		}
+		// Replicas differ in the dead version.
+		addIntegers(digest, header.Version, header.ExpiresAtMs)
+		value = header.Value[min(firstVersionOffset, len(header.Value)):]
+	case key[0] == tableRows:
 		value = layout.TrimChecksum(value)
-	} else {
+	default:
 		stored, err := decodeRecord(value)
 		if err != nil {
 			return engine.MarkCorruption(fmt.Errorf("key=%x: %w", key, err))

@@ -31,6 +31,7 @@ type view struct {
 	arena              arena
 	cacheBuffers       cache.Buffers
 	redis              *redisState
+	auxiliary          auxiliaryReader
 	// scanner is nil until the first scan.
 	scanner *rowScanner
 	// scratch collects rows for the partition cache.
@@ -55,6 +56,7 @@ func (v *view) openIterator() (*pebble.Iterator, error) {
 
 // closeIterator returns cause, joined with any error of the iterator.
 func (v *view) closeIterator(cause error) error {
+	cause = v.auxiliary.closeIterator(cause)
 	iterator := v.cursor.iterator
 	if iterator == nil {
 		return cause
@@ -84,7 +86,7 @@ func (v *view) getCommittedValue(key []byte) (encoded []byte, found bool, err er
 	return encoded, err == nil, err
 }
 
-// getRow returns the row of key, expired or not. Its value is valid until the view's next read.
+// getRow returns the row of key as it is stored, expired or not. Its value is valid until the view's next read.
 func (v *view) getRow(key []byte) (layout.Row, error) {
 	if pending, found := v.pendingRows.getRow(key); found {
 		return pending, nil

@@ -102,8 +102,3 @@ func (c *Shard) GetRemovalCounters(partitionHash uint64) (generation, removalCou
 	stripe := c.getStripeByHash(partitionHash)
 	return stripe.generation.Load(), stripe.removalCount.Load()
 }
-
-// RecordRemoval must precede the deletion of an expired row outside an Update.
-func (c *Shard) RecordRemoval(rowKey []byte) {
-	c.getStripe(rowKey).removalCount.Add(1)
-}

@@ -9,7 +9,7 @@ import (
 const (
 	// rowFlagExpires marks a row with an expiry time.
 	rowFlagExpires byte = 1 << iota
-	// rowFlagHashExpiry is row.isHashExpiry. It requires rowFlagExpires and wire.EntryVersion2.
+	// rowFlagHashExpiry is Row.IsHashExpiry. It requires wire.EntryVersion2, and without rowFlagExpires wire.RuleHashHeader.
 	rowFlagHashExpiry
 )
 
@@ -31,6 +31,11 @@ func (r Row) IsExpired(timeMs uint64) bool {
 	return r.ExpiresAtMs != 0 && r.ExpiresAtMs <= timeMs
 }
 
+// InheritsExpiry reports whether a stored row has no expiry time but that in the header of its Redis hash.
+func (r Row) InheritsExpiry() bool {
+	return r.IsHashExpiry && r.ExpiresAtMs == 0
+}
+
 // IsLive reports whether the row is present at timeMs.
 func (r Row) IsLive(timeMs uint64) bool {
 	return r.Version != 0 && !r.IsExpired(timeMs)
@@ -41,19 +46,19 @@ func (r Row) AppendHeader(buffer []byte) []byte {
 	if r.Version == 0 {
 		return buffer
 	}
-	if r.ExpiresAtMs == 0 {
-		return binary.AppendUvarint(append(buffer, 0), r.Version)
-	}
-	flags := rowFlagExpires
+	var flags byte
 	if r.IsHashExpiry {
-		flags |= rowFlagHashExpiry
+		flags = rowFlagHashExpiry
 	}
-	return binary.AppendUvarint(binary.AppendUvarint(append(buffer, flags), r.Version), r.ExpiresAtMs)
+	if r.ExpiresAtMs == 0 {
+		return binary.AppendUvarint(append(buffer, flags), r.Version)
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(append(buffer, flags|rowFlagExpires), r.Version), r.ExpiresAtMs)
 }
 
 // DecodeRow returns a row whose value aliases encoded.
 func DecodeRow(encoded []byte) (Row, error) {
-	if len(encoded) == 0 || encoded[0]&^rowFlagExpires != 0 && encoded[0] != rowFlagExpires|rowFlagHashExpiry {
+	if len(encoded) == 0 || encoded[0]&^(rowFlagExpires|rowFlagHashExpiry) != 0 {
 		return Row{}, fmt.Errorf("row has invalid flags=%x", encoded[:min(len(encoded), 1)])
 	}
 	decoded := Row{IsHashExpiry: encoded[0]&rowFlagHashExpiry != 0}

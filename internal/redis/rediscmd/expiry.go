@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // A timeFormat is how an argument or a reply gives an expiry time.
@@ -38,19 +40,30 @@ func (m *Machine) parseExpiry(commandName, text []byte, format timeFormat, minim
 	return baseMs + value*format.unitMs, true
 }
 
+// maxComparedFields bounds the fields whose own expiry times decide that of their hash, from wire.RuleHashHeader on.
+const maxComparedFields = MaxWorkBytes / RowWorkBytes / 2
+
+// usesHashHeaders is true for a Draft, because its replies are the same under either rule.
+func (m *Machine) usesHashHeaders() bool {
+	return m.isDraft || wire.RuleHashHeader.IsActive(m.rows.GetEntryVersion())
+}
+
 // loadKeyExpiry is loadKey with ExpiresAtMs as the time at which the key expires. If no command has set
 // that for a hash, it is the time that all its fields share, or else 0. It returns false after an error.
 func (m *Machine) loadKeyExpiry() (state keyState, ok bool) {
 	if state, ok = m.loadKey(), true; state.ExpiresAtMs == state.getInheritedExpiry() {
 		return state, true
 	}
+	fieldCount := 0
+	isBounded := m.usesHashHeaders()
 	m.scanFields(func(_ []byte, row Row) bool {
 		if row.ExpiresAtMs != state.ExpiresAtMs {
 			state.ExpiresAtMs = 0
 			return false
 		}
+		fieldCount++
 		ok = m.chargeRow(0)
-		return ok
+		return ok && (fieldCount < maxComparedFields || !isBounded)
 	})
 	return state, ok
 }
@@ -64,7 +77,7 @@ func (m *Machine) expireKey(state keyState, timeMs int64, format timeFormat) boo
 	return m.rewriteExpiry(state, uint64(timeMs))
 }
 
-// rewriteExpiry sets expiresAtMs in every row of an existing key, or in a list's header. It returns false after an error.
+// rewriteExpiry sets expiresAtMs in an existing key's string or header. It returns false after an error.
 func (m *Machine) rewriteExpiry(state keyState, expiresAtMs uint64) bool {
 	if state.keyType == typeList {
 		updated := m.decodeList(Row{Value: state.Value, ExpiresAtMs: expiresAtMs})
@@ -78,6 +91,15 @@ func (m *Machine) rewriteExpiry(state keyState, expiresAtMs uint64) bool {
 		m.putString(state, bytes.Clone(state.Value), expiresAtMs)
 		return true
 	}
+	if !m.usesHashHeaders() {
+		return m.rewriteFields(expiresAtMs)
+	}
+	m.rows.SetHashExpiry(m.getSortKey(nil), expiresAtMs)
+	return true
+}
+
+// rewriteFields sets the expiry of a hash in the entries before wire.RuleHashHeader. It returns false after an error.
+func (m *Machine) rewriteFields(expiresAtMs uint64) bool {
 	var fields, values [][]byte
 	isWithinLimit := true
 	isCurrent := func(row Row) bool { return row.ExpiresAtMs == expiresAtMs && (row.IsHashExpiry || expiresAtMs == 0) }

@@ -213,5 +213,8 @@ func runHDel(m *Machine, arguments [][]byte) {
 			deletedCount++
 		}
 	}
+	if deletedCount > 0 && m.rows.HasHashHeader(m.getSortKey(nil)) && m.loadHash().keyType == typeNone {
+		m.rows.DeletePrefix(m.getSortKey(nil))
+	}
 	m.replyInteger(deletedCount)
 }

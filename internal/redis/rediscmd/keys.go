@@ -14,7 +14,7 @@ const (
 var keyTypeNames = [...]string{typeNone: "none", typeString: "string", typeHash: "hash", typeList: "list"}
 
 // A keyState is what the rows say about a key. Row is the string, a list's header, or the first field of a hash
-// without its value. Every field carries the hash's expiry time, so the first one stands for all.
+// without its value. Rows shows the hash's expiry time in every field, so the first one stands for all.
 type keyState struct {
 	keyType keyType
 	Row

@@ -43,7 +43,13 @@ type Rows interface {
 	// Put retains row.Value.
 	Put(sortKey []byte, row Row)
 	Delete(sortKey []byte)
+	// DeletePrefix deletes the string and the fields of the key with the sort key prefix, and the header of its hash.
 	DeletePrefix(prefix []byte)
+	// SetHashExpiry gives every field of the key with prefix the expiry time of the hash, or none for 0. It writes only the
+	// hash's header, and requires wire.RuleHashHeader.
+	SetHashExpiry(prefix []byte, expiresAtMs uint64)
+	// HasHashHeader reports whether the key with prefix has a live header. Only a write may call it.
+	HasHashHeader(prefix []byte) bool
 	// GetEntryVersion returns the entry version whose rules apply.
 	GetEntryVersion() uint32
 	GetListRows() ListRows

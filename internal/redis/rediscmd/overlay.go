@@ -123,13 +123,12 @@ func (w *writeSet) DeletePrefix(prefixBytes []byte) {
 	w.deletedPrefixes[prefix] = true
 }
 
-// flushTo applies the writes in an order that depends only on them.
-func (w *writeSet) flushTo(target rowWriter) {
+// flushDeletions must precede the flush of putRows. Its order depends only on the writes.
+func (w *writeSet) flushDeletions(target rowWriter) {
 	for _, prefix := range slices.Sorted(maps.Keys(w.deletedPrefixes)) {
 		target.DeletePrefix([]byte(prefix))
 	}
 	w.deletedRows.visitRows(func(sortKey string, _ Row) { target.Delete([]byte(sortKey)) })
-	w.putRows.visitRows(func(sortKey string, row Row) { target.Put([]byte(sortKey), row) })
 }
 
 // An overlay is Rows whose writes reach base only with flushWrites. Until then a written row does not expire.
@@ -140,6 +139,9 @@ type overlay struct {
 	// deletedRuns maps the first sort key of consecutive rows of base that the overlay has deleted to the last one. A
 	// later put of such a row leaves the run valid, because a scan finds it in putRows.
 	deletedRuns map[string]string
+	// hashExpiries maps the prefix of a key to the expiry time of all its fields, in base and in putRows. The fields that
+	// are put later have it too: they inherit it, and the removal of a hash's last field deletes its prefix.
+	hashExpiries map[string]uint64
 }
 
 type listOverlay struct {
@@ -153,8 +155,13 @@ func newOverlay(base Rows) *overlay {
 }
 
 func (o *overlay) flushWrites() {
-	o.flushTo(o.base)
-	o.lists.flushTo(o.lists.base)
+	o.flushDeletions(o.base)
+	for _, prefix := range slices.Sorted(maps.Keys(o.hashExpiries)) {
+		o.base.SetHashExpiry([]byte(prefix), o.hashExpiries[prefix])
+	}
+	o.putRows.visitRows(func(sortKey string, row Row) { o.base.Put([]byte(sortKey), o.applyHashExpiry([]byte(sortKey), row)) })
+	o.lists.flushDeletions(o.lists.base)
+	o.lists.putRows.visitRows(func(sortKey string, row Row) { o.lists.base.Put([]byte(sortKey), row) })
 	if watched, isWatchable := o.base.(watchedRows); isWatchable && o.GetEntryVersion() >= wire.EntryVersion4 {
 		for _, sortKey := range slices.Concat(o.undonePuts, o.lists.undonePuts) {
 			watched.EndWatch([]byte(sortKey))
@@ -165,14 +172,54 @@ func (o *overlay) flushWrites() {
 func (o *overlay) GetEntryVersion() uint32 { return o.base.GetEntryVersion() }
 func (o *overlay) GetListRows() ListRows   { return &o.lists }
 
-func (o *overlay) Get(sortKey []byte) (Row, bool) {
-	if row, exists, isWritten := o.findRow(sortKey); isWritten {
-		return row, exists
-	}
-	return o.base.Get(sortKey)
+func (o *overlay) DeletePrefix(prefix []byte) {
+	o.writeSet.DeletePrefix(prefix)
+	delete(o.hashExpiries, string(prefix))
 }
 
-func (o *overlay) Scan(prefixBytes, start []byte, visit func(sortKey []byte, row Row) bool) {
+func (o *overlay) SetHashExpiry(prefix []byte, expiresAtMs uint64) {
+	if o.hashExpiries == nil {
+		o.hashExpiries = map[string]uint64{}
+	}
+	o.hashExpiries[string(prefix)] = expiresAtMs
+}
+
+func (o *overlay) HasHashHeader(prefix []byte) bool {
+	_, isSet := o.hashExpiries[string(prefix)]
+	return isSet || !o.deletedPrefixes[string(prefix)] && o.base.HasHashHeader(prefix)
+}
+
+// applyHashExpiry takes an existing row.
+func (o *overlay) applyHashExpiry(sortKey []byte, row Row) Row {
+	if len(o.hashExpiries) == 0 {
+		return row
+	}
+	expiresAtMs, isSet := o.hashExpiries[""]
+	if !isSet {
+		expiresAtMs, isSet = o.hashExpiries[string(findTaggedPrefix(sortKey))]
+	}
+	if isSet {
+		return Row{row.Value, expiresAtMs, expiresAtMs != 0}
+	}
+	return row
+}
+
+func (o *overlay) Get(sortKey []byte) (Row, bool) {
+	row, exists, isWritten := o.findRow(sortKey)
+	if !isWritten {
+		row, exists = o.base.Get(sortKey)
+	}
+	if !exists {
+		return Row{}, false
+	}
+	return o.applyHashExpiry(sortKey, row), true
+}
+
+func (o *overlay) Scan(prefix, start []byte, visit func(sortKey []byte, row Row) bool) {
+	o.scanMerged(prefix, start, func(sortKey []byte, row Row) bool { return visit(sortKey, o.applyHashExpiry(sortKey, row)) })
+}
+
+func (o *overlay) scanMerged(prefixBytes, start []byte, visit func(sortKey []byte, row Row) bool) {
 	prefix, continues := string(prefixBytes), true
 	pendingKey, pending, hasPending := o.putRows.seekRow(string(start), prefix)
 	visitPending := func() {

@@ -277,6 +277,12 @@ func (s *ReadSet) Scan(prefix, start []byte, visit func(sortKey []byte, row Row)
 	}
 }
 
+// SetHashExpiry implements Rows. Nothing calls it, because a Draft never flushes its writes.
+func (s *ReadSet) SetHashExpiry([]byte, uint64) { panic("rediscmd: a ReadSet is read-only") }
+
+// HasHashHeader implements Rows. The fetched rows have their effective expiry times, so they need no header.
+func (s *ReadSet) HasHashHeader([]byte) bool { return false }
+
 // GetEntryVersion implements Rows.
 func (s *ReadSet) GetEntryVersion() uint32 { return wire.EntryVersion3 }
 

@@ -1,0 +1,74 @@
+package kv
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kiwave/kvgate/internal/kv/layout"
+	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// A deadRowFilter recognizes the stored rows that no operation can read: expired rows, the fields of expired hashes, and
+// list elements that no live header contains. A push overwrites such an element before a header contains it again, so
+// replicas may differ in them.
+type deadRowFilter struct {
+	reader pebble.Reader
+	state  *wire.ShardState
+	// header is the row at headerKey, and its value is in headerValue.
+	header                            layout.Row
+	headerKey, headerValue, keyBuffer []byte
+}
+
+func (f *deadRowFilter) isDead(key []byte, stored layout.Row) (bool, error) {
+	// A restore may load elements before their header.
+	if !wire.IsListNamespace(layout.GetNamespaceID(key)) || f.state.Restore.GetLocked() {
+		resolved, err := f.resolveRow(key, stored)
+		return resolved.IsExpired(f.state.TimeMs), err
+	}
+	decoded, err := decodeDataKey(key)
+	if err != nil {
+		return false, err
+	}
+	row := rediscmd.DecodeListRowKey(decoded.name, decoded.suffix)
+	if !row.IsElement {
+		return stored.IsExpired(f.state.TimeMs), nil
+	}
+	if err := f.loadHeader(key[:len(key)-len(decoded.suffix)+len(row.HeaderSortKey)]); err != nil {
+		return false, err
+	}
+	return !f.header.IsLive(f.state.TimeMs) || !rediscmd.DecodeListExtent(f.header.Value).Contains(row.Position), nil
+}
+
+// resolveRow returns stored with its effective version and expiry time.
+func (f *deadRowFilter) resolveRow(key []byte, stored layout.Row) (layout.Row, error) {
+	if f.state.HashHeaderNamespaces&getNamespaceBit(layout.GetNamespaceID(key)) == 0 {
+		return stored, nil
+	}
+	var isField bool
+	partitionPrefix, sortKey := layout.SplitRowKey(key)
+	if f.keyBuffer, isField = appendHashHeaderKey(f.keyBuffer[:0], partitionPrefix, sortKey); !isField {
+		return stored, nil
+	}
+	if err := f.loadHeader(f.keyBuffer); err != nil {
+		return layout.Row{}, err
+	}
+	return hashHeader(f.header).resolveField(stored), nil
+}
+
+func (f *deadRowFilter) loadHeader(key []byte) (err error) {
+	if bytes.Equal(key, f.headerKey) {
+		return nil
+	}
+	f.header = layout.Row{}
+	f.headerKey = f.headerKey[:0]
+	var found bool
+	if f.headerValue, found, err = appendStoredValue(f.headerValue[:0], f.reader, key); found {
+		f.header, err = decodeStoredRow(key, f.headerValue)
+	}
+	if err == nil {
+		f.headerKey = append(f.headerKey, key...)
+	}
+	return err
+}
