@@ -50,7 +50,9 @@ func (sh *Shard) mayHaveHashHeaders(namespaceID uint32) bool {
 }
 
 // startRead must precede each read outside a Batch.
-func (r *auxiliaryReader) startRead(step *readStep, source auxiliarySource) {
+func (v *view) startRead(step *readStep, source auxiliarySource) {
+	r := &v.auxiliary
+	r.view = v
 	r.shard = step.call.Shard
 	r.source = source
 	r.epoch = step.cacheEpoch

@@ -60,7 +60,7 @@ func (r *PendingRead) planGets(calls []ReadCall, state *wire.ShardState) (count 
 
 // resolveCachedGets takes gets of the partition in v.keyBuffer. A hit needs the header of its hash to be cached too.
 func (v *view) resolveCachedGets(step *readStep, gets []cache.Get) {
-	v.auxiliary.startRead(step, sourceCache)
+	v.startRead(step, sourceCache)
 	for index := range gets {
 		if get := &gets[index]; get.IsHit {
 			get.Row = v.auxiliary.resolveRow(v.keyBuffer, get.SortKey, get.Row)

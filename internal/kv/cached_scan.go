@@ -24,7 +24,7 @@ func (v *view) executeCachedScan(namespaceID uint32, step *readStep, budget *res
 	page := newScanPage(partition{hash: call.Hash, namespaceID: namespaceID, key: call.Operation.PartitionKey}, call.Operation)
 	call.resetResult()
 	defer page.releaseBuffer()
-	v.auxiliary.startRead(step, sourceCache)
+	v.startRead(step, sourceCache)
 	err := page.fillFromCache(*step, v)
 	isHit := err == nil && call.Shard.cache.GetEpoch(call.Hash) == step.cacheEpoch
 	costBytes := (page.itemCount + page.skippedRowCount) * resultOverheadBytes

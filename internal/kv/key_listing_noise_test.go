@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -16,7 +17,9 @@ func (f *fixture) openKeyListing(t *testing.T) *keyListing {
 	_, err := v.openIterator()
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, v.closeIterator(nil)) })
-	return newKeyListing(&v.cursor, testNamespaceID, readStep{call: call, state: f.shard.State()})
+	step := readStep{call: call, state: f.shard.State(), cacheEpoch: cache.NoFill}
+	v.startRead(&step, sourceIterator)
+	return newKeyListing(v, testNamespaceID, step)
 }
 
 func (f *fixture) applyInForeignNamespace(operations ...*wire.Operation) {

@@ -29,7 +29,7 @@ func (l redisListRows) Get(sortKey []byte) (rediscmd.Row, bool) {
 	if len(sortKey) == len(decoded.HeaderSortKey)+1 && wire.RuleHashHeader.IsActive(l.rows.GetEntryVersion()) {
 		return rediscmd.Row{}, false // This is the key of an auxiliary row.
 	}
-	if !decoded.IsElement || l.rows.GetEntryVersion() < wire.EntryVersion4 {
+	if !decoded.IsElement || !wire.RuleCheckedListElements.IsActive(l.rows.GetEntryVersion()) {
 		return l.rows.getRow(l.getPartition(), sortKey)
 	}
 	header, _ := l.rows.getRow(l.getPartition(), decoded.HeaderSortKey)

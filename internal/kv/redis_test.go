@@ -75,7 +75,7 @@ func TestRedisTransactionPastALimitChangesNothing(t *testing.T) {
 	requireReplies(t, f.read(newProgram(0, "hget {t}hash f", "get {t}text")), "$1 v $3 old")
 }
 
-func TestRedisLargeHashGetsAnErrorAndKeepsItsExpiry(t *testing.T) {
+func TestRedisLargeHashOfEntryVersion1GetsAnErrorAndKeepsItsExpiry(t *testing.T) {
 	f := newFixture(t)
 	for _, field := range []string{"a", "b", "c"} {
 		f.apply(newProgram(0, "hset k "+field+" "+strings.Repeat("x", 3<<20)))

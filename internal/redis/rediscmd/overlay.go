@@ -162,7 +162,7 @@ func (o *overlay) flushWrites() {
 	o.putRows.visitRows(func(sortKey string, row Row) { o.base.Put([]byte(sortKey), o.applyHashExpiry([]byte(sortKey), row)) })
 	o.lists.flushDeletions(o.lists.base)
 	o.lists.putRows.visitRows(func(sortKey string, row Row) { o.lists.base.Put([]byte(sortKey), row) })
-	if watched, isWatchable := o.base.(watchedRows); isWatchable && o.GetEntryVersion() >= wire.EntryVersion4 {
+	if watched, isWatchable := o.base.(watchedRows); isWatchable && wire.RuleExactWatchEnds.IsActive(o.GetEntryVersion()) {
 		for _, sortKey := range slices.Concat(o.undonePuts, o.lists.undonePuts) {
 			watched.EndWatch([]byte(sortKey))
 		}
