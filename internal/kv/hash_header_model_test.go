@@ -17,7 +17,7 @@ var hashModelSeedCount = flag.Int("hashmodel.seeds", 20, "number of logs in Test
 var hashTemplates = []string{
 	"hset K * F V", "hset K * F V", "hset K F V", "hincrby K F 1", "hdel K * F", "hdel K F",
 	"pexpire K T", "pexpire K T", "pexpire K T", "pexpire K 5000", "pexpire K T gt", "pexpireat K A", "persist K",
-	"pttl K", "hgetall K", "hget K F", "hlen K", "type K", "kvgate.page P 4000",
+	"pttl K", "hgetall K", "hget K F", "hlen K", "type K", "kvgate.row P",
 }
 
 var rareHashTemplates = []string{
@@ -153,6 +153,20 @@ func (m *hashModel) compareBackups() {
 	}
 }
 
+// listKeys returns each key with its type.
+func (m *hashModel) listKeys(f *fixture) (keys []string) {
+	f.timeMs = m.timeMs
+	for position := encodeListingHash(1); position != nil; {
+		page := f.read(wire.NewKeyListing(position, 0)).Detail
+		for _, item := range page.Items {
+			keys = append(keys, fmt.Sprintf("%s=%s", item.SortKey, item.Value))
+		}
+		position = page.ResumeAfter
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
 func (m *hashModel) disturbSubject() {
 	switch m.IntN(20) {
 	case 0:
@@ -168,7 +182,9 @@ func (m *hashModel) disturbSubject() {
 	case 6:
 		m.compareBackups()
 	case 7:
-		m.compareReads(newOperation(wire.OpListKeys, "\x00\x00\x00\x00\x00\x00\x00\x01", ""))
+		if actual, expected := m.listKeys(m.subject), m.listKeys(m.reference); !slices.Equal(actual, expected) {
+			m.t.Fatalf("keys=%q, expected %q", actual, expected)
+		}
 	}
 }
 

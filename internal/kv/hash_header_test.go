@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -97,6 +98,25 @@ func TestFieldKeepsItsOwnExpiryPastTheLastCheckpoint(t *testing.T) {
 	f.requireFieldExpiry(fmt.Sprint("long", maxHashCheckpoints-2), f.timeMs+100_000)
 	f.requireFieldExpiry(fmt.Sprint("long", maxHashCheckpoints-1), f.timeMs+999)
 	requireReplies(t, f.read(newProgram(0, "hlen k")), fmt.Sprint(":", 1+maxHashCheckpoints))
+}
+
+func TestUndoneDeletionOfHeaderHidesNoField(t *testing.T) {
+	f := newHashHeaderFixture(t)
+	f.putFields(2*minDeadRangeSteps, "v", &wire.OperationOptions{TtlMs: 1000})
+	f.apply(newProgram(0, "expire k 100"))
+	f.advanceTime(2 * time.Second)
+	// The scan of HLEN passes the stored rows, whose own expiry time has come, while their header is deleted.
+	batch := f.shard.NewBatch()
+	batch.getBatchRows().setRow(newPartition(testNamespaceID, []byte("k")).encodeAuxiliaryKey(nil, auxiliaryHashHeader), layout.Row{})
+	_, err := batch.Apply(f.shard.State().AppliedIndex+1, 1, f.newCommand(newProgram(0, "hlen k")), true)
+	requireNoError(t, err)
+	requireReplies(t, f.read(newProgram(0, "hlen k")), fmt.Sprint(":", 2*minDeadRangeSteps))
+}
+
+func TestDeletionOfListKeepsExpiryOfHiddenFields(t *testing.T) {
+	f := newHashHeaderFixture(t)
+	f.apply(newProgram(0, "hset k a 1", "expire k 100", "kvgate.lrestore k 0 e 0", "rpush k"+strings.Repeat(" e", 100)))
+	requireReplies(t, f.apply(newProgram(0, "kvgate.lrestore k 0 e 1", "type k", "ttl k"))[0], "+OK +hash :100")
 }
 
 // Each generation of the hash has its own field, without an expiry time in the row. No read may show two of them, or an
