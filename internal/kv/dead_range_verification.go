@@ -41,5 +41,5 @@ func (b *Batch) visitCommittedRows(keys scanRange, visit rowVisitor) (next []byt
 		return nil, err
 	}
 	defer scanner.stop()
-	return visitPositions(scanner.readNextStored, visit)
+	return visitPositions(scanner.readNext, visit)
 }
