@@ -51,13 +51,26 @@ func (sh *Shard) mayHaveHashHeaders(namespaceID uint32) bool {
 
 // startRead must precede each read outside a Batch.
 func (v *view) startRead(step *readStep, source auxiliarySource) {
-	r := &v.auxiliary
+	if v.auxiliary == nil {
+		v.auxiliary = &auxiliaryReader{}
+	}
+	v.auxiliary.start(v, step.call.Shard, source, step.cacheEpoch)
+}
+
+func (r *auxiliaryReader) start(v *view, shard *Shard, source auxiliarySource, epoch uint64) {
 	r.view = v
-	r.shard = step.call.Shard
+	r.shard = shard
 	r.source = source
-	r.epoch = step.cacheEpoch
+	r.epoch = epoch
 	r.hasCacheMiss = false
 	r.committedKey = r.committedKey[:0]
+}
+
+// releaseReferences must precede the reader's return to a pool.
+func (r *auxiliaryReader) releaseReferences() {
+	r.view = nil
+	r.shard = nil
+	r.committed = layout.Row{}
 }
 
 // resolveRow returns a stored row of a partition with its effective version and expiry time.

@@ -69,7 +69,8 @@ func (sh *Shard) NewBatch() *Batch {
 	memory := batchMemoryPool.Get().(*batchMemory)
 	rows := view{db: sh.store.db, buffer: sh.buffer, pendingRecords: &memory.records}
 	b := &Batch{shard: sh, memory: memory, view: rows, state: copyState(sh.State())}
-	b.view.auxiliary = auxiliaryReader{view: &b.view, shard: sh, source: sourceLatest}
+	b.view.auxiliary = &memory.auxiliary
+	b.view.auxiliary.start(&b.view, sh, sourceLatest, cache.NoFill)
 	return b
 }
 

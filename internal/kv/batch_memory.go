@@ -17,6 +17,7 @@ type batchMemory struct {
 	encoded     []byte
 	records     recordSet
 	cacheUpdate cache.Update
+	auxiliary   auxiliaryReader
 	rowHeader   [layout.MaxStoredHeaderBytes]byte
 }
 
@@ -25,6 +26,7 @@ var batchMemoryPool = sync.Pool{New: func() any { return &batchMemory{records: r
 func (m *batchMemory) release() {
 	if cap(m.encoded) <= maxPooledBatchBytes {
 		m.records.reset()
+		m.auxiliary.releaseReferences()
 		m.encoded = m.encoded[:0]
 		batchMemoryPool.Put(m)
 	}

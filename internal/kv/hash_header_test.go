@@ -175,7 +175,9 @@ func BenchmarkGetHashField(b *testing.B) {
 			f.apply(newProgram(0, "hset k a 1", command))
 			calls := f.newCalls(newOperation(wire.OpGet, "k", "a"))
 			for b.Loop() {
-				requireNoError(b, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes))
+				if err := f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes); err != nil {
+					b.Fatal(err)
+				}
 			}
 		})
 	}

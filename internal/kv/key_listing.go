@@ -69,7 +69,7 @@ func newKeyListing(v *view, namespaceID uint32, step readStep) *keyListing {
 	segments := &shardSegments{storedSegments: storedSegments{&v.cursor}}
 	segments.shardLower, segments.shardUpper = rowSegment.getBounds(step.state.Shard.HashRange)
 	return &keyListing{
-		step: step, namespaceID: namespaceID, cursor: segments, auxiliary: &v.auxiliary, page: &wire.ResultDetail{},
+		step: step, namespaceID: namespaceID, cursor: segments, auxiliary: v.auxiliary, page: &wire.ResultDetail{},
 		limit:   int(min(cmp.Or(step.call.Operation.GetOptions().GetLimit(), wire.DefaultScanLimit), wire.MaxScanLimit)),
 		skipped: newSkipBudget(step.call.Hash),
 	}

@@ -31,7 +31,8 @@ type view struct {
 	arena              arena
 	cacheBuffers       cache.Buffers
 	redis              *redisState
-	auxiliary          auxiliaryReader
+	// auxiliary is nil in a view that resolves no rows.
+	auxiliary *auxiliaryReader
 	// scanner is nil until the first scan.
 	scanner *rowScanner
 	// scratch collects rows for the partition cache.
@@ -56,7 +57,9 @@ func (v *view) openIterator() (*pebble.Iterator, error) {
 
 // closeIterator returns cause, joined with any error of the iterator.
 func (v *view) closeIterator(cause error) error {
-	cause = v.auxiliary.closeIterator(cause)
+	if v.auxiliary != nil {
+		cause = v.auxiliary.closeIterator(cause)
+	}
 	iterator := v.cursor.iterator
 	if iterator == nil {
 		return cause
