@@ -30,6 +30,9 @@ func copyState(state *wire.ShardState) *wire.ShardState {
 		PendingReconfiguration: state.PendingReconfiguration,
 		LastLegacyRecordHour:   state.LastLegacyRecordHour,
 		RowChecksumCursor:      state.RowChecksumCursor,
+		HashHeaderNamespaces:   state.HashHeaderNamespaces,
+		WatchNamespaces:        state.WatchNamespaces,
+		WatchEndMs:             state.WatchEndMs,
 	}
 }
 
