@@ -111,7 +111,7 @@ func (f *compareFlags) runCompare(command *cobra.Command, run func(context.Conte
 		switch {
 		case errors.Is(err, redisimport.ErrClusterNode):
 			return exitError{err, exitUsage, "Run the command for each primary, with --cluster-node."}
-		case errors.As(err, new(*jsonl.LineError)):
+		case errors.As(err, new(*jsonl.LineError)) || errors.Is(err, compare.ErrEmptySource):
 			return exitError{err, exitUsage, "Nothing was compared or changed."}
 		case errors.Is(err, backup.ErrUnavailable) && target.sender.Pending.HasSentWrite():
 			return exitError{err, exitOutcomeUnknown, "Some keys may be repaired. Repeat the command."}

@@ -47,6 +47,7 @@ func TestCompareWithFile(t *testing.T) {
 		"11 differ, and 0 were repaired.")
 
 	compare(2, "--repair")
+	c.startCommand("", "compare", "--delete-extra", "--writers-stopped").requireExit(2, "the source is empty")
 	c.startCommand(input+"invalid\n", "compare", "--repair", "--writers-stopped").requireExit(2, "line 14")
 	requireLines(compare(7, "--repair", "--writers-stopped"), "5 differ, and 6 were repaired.")
 	requireLines(compare(0, "--delete-extra", "--writers-stopped"), "0 differ, and 5 were repaired.")

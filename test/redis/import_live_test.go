@@ -130,6 +130,7 @@ func TestLiveMigrationOfEveryType(t *testing.T) {
 }
 
 func testComparison(t *testing.T, f importFixture) {
+	f.requireComparison(t, 2, "the source is empty", "--delete-extra")
 	largeHash, largeList := []string{"hset", "diff:large-hash"}, []string{"rpush", "diff:large-list"}
 	for index := range 3000 {
 		value := fmt.Sprintf("%03000d", index)

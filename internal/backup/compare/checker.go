@@ -12,6 +12,7 @@ package compare
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -31,6 +32,9 @@ const (
 	checksPerRound = 8
 	maxBatchCount  = 512
 )
+
+// ErrEmptySource refuses Options.DeletesExtra for a source without keys, which is what a failed export or a restart leaves.
+var ErrEmptySource = errors.New("the source is empty, so --delete-extra would delete every key")
 
 // A Kind says how a key differs.
 type Kind string

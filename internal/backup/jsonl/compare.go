@@ -120,6 +120,9 @@ func (c *comparer) compareNamespaces(ctx context.Context) error {
 	c.importer.progress.StartPhase("finding extra keys")
 	namespaces := slices.Sorted(maps.Keys(c.importer.namespaceErrors))
 	if len(namespaces) == 0 {
+		if c.checker.DeletesExtra {
+			return compare.ErrEmptySource
+		}
 		namespaces = []string{cmp.Or(c.importer.IntoNamespace, c.importer.DefaultNamespace)}
 	}
 	for _, namespace := range namespaces {

@@ -93,17 +93,24 @@ func TestLineRoundTrip(t *testing.T) {
 func TestInvalidLinesAreReportedByNumber(t *testing.T) {
 	const key = `{"partition_key": "p", "sort_key": "s", `
 	for text, expected := range map[string]string{
-		`{"partition_key": "p"`:                       "invalid JSON",
-		formatLine("p", 1) + formatLine("p", 2):       "invalid JSON",
-		formatLine("p", "\xff"):                       "invalid JSON",
-		key + `"value": "", "value": ""}`:             "invalid JSON",
-		"\xff\xfe{\x00":                               "UTF-16",
-		`[1]`:                                         "expected a JSON object",
-		`null`:                                        "partition_key or partition_key_base64 is missing",
-		key + `"vaule": ""}`:                          `field "vaule" is unknown`,
-		key + `"value": "dark mode"}`:                 "use value_text",
-		key + `"value": null}`:                        "value is missing",
-		key + `"value_text": 7}`:                      "value_text is not a string",
+		`{"partition_key": "p"`:                 "invalid JSON",
+		formatLine("p", 1) + formatLine("p", 2): "invalid JSON",
+		formatLine("p", "\xff"):                 "invalid JSON",
+		key + `"value": "", "value": ""}`:       "invalid JSON",
+		"\xff\xfe{\x00":                         "UTF-16",
+		"{\x00\"\x00":                           "UTF-16",
+		"\x1f\x8b\x08\x00":                      "compressed",
+		formatLine("p", "caf\xe9"):              "not UTF-8",
+		"{}\r{}\r":                              "end with CR",
+		"{":                                     "on one line",
+		"[":                                     "on one line",
+		key + `"value": "", "expires_at": 1900000000}`: "not a Unix time",
+		`[1]`:                         "expected a JSON object",
+		`null`:                        "partition_key or partition_key_base64 is missing",
+		key + `"vaule": ""}`:          `field "vaule" is unknown`,
+		key + `"value": "dark mode"}`: "use value_text",
+		key + `"value": null}`:        "value is missing",
+		key + `"value_text": 7}`:      "value_text is not a string",
 		key + `"value": "", "sort_key_base64": ""}`:   "both set",
 		key + `"value": "", "ttl": "0s"}`:             `ttl="0s"`,
 		key + `"value": "", "expires_at": "monday"}`:  `expires_at="monday"`,
@@ -118,6 +125,18 @@ func TestInvalidLinesAreReportedByNumber(t *testing.T) {
 			result != (ImportResult{ImportedCount: 1, InvalidCount: 1, NextLine: 3}) || len(store.values) != 1 || store.values["default/before"] == "" {
 			t.Errorf("%.80q: error=%v, result=%+v, values=%v; expected %q at line 3", text, err, result, store.values, expected)
 		}
+	}
+}
+
+func TestTimesNeedAZone(t *testing.T) {
+	expected := time.Date(2031, 1, 2, 15, 4, 5, 0, time.UTC)
+	for _, text := range []string{"2031-01-02 15:04:05Z", "2031-01-02t15:04:05z", "2031-01-02T20:34:05+0530", "2031-01-02 14:04:05.000-01"} {
+		if parsed, err := parseTime(text); err != nil || !parsed.Equal(expected) {
+			t.Errorf("%q: time=%v and error=%v, expected %v", text, parsed, err, expected)
+		}
+	}
+	if parsed, err := parseTime("2031-01-02 15:04:05"); err == nil {
+		t.Errorf("a time without a zone is read as %v", parsed)
 	}
 }
 

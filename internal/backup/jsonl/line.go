@@ -155,9 +155,9 @@ func (l *line) parseExpiry(fields *lineJSON) error {
 		}
 		l.put.Options = &wire.OperationOptions{TtlMs: uint64((ttl + time.Millisecond - 1) / time.Millisecond)}
 	case fields.ExpiresAt != nil:
-		expiresAt, err := time.Parse(time.RFC3339, *fields.ExpiresAt)
+		expiresAt, err := parseTime(*fields.ExpiresAt)
 		if err != nil {
-			return fmt.Errorf("expires_at=%.100q, expected an RFC 3339 time, such as 2030-01-02T15:04:05Z", *fields.ExpiresAt)
+			return fmt.Errorf("expires_at=%.100q, expected an RFC 3339 time with a zone, such as 2030-01-02T15:04:05Z", *fields.ExpiresAt)
 		}
 		if expiresAt.UnixMilli() < minExpiresAtMs {
 			return fmt.Errorf("expires_at=%.100q is before the year 2000, as an unset time or one in the wrong unit is; "+
@@ -168,14 +168,39 @@ func (l *line) parseExpiry(fields *lineJSON) error {
 	return nil
 }
 
+// parseTime also accepts the unambiguous forms of SQL databases and strftime: a space before the time, and an offset without a colon.
+func parseTime(text string) (parsed time.Time, err error) {
+	text = strings.Replace(strings.ToUpper(text), " ", "T", 1)
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07"} {
+		if parsed, err = time.Parse(layout, text); err == nil {
+			break
+		}
+	}
+	return parsed, err
+}
+
+// explainSyntaxError names the form of a file that is not JSON Lines.
+func explainSyntaxError(text []byte, err error) error {
+	switch trimmed := bytes.TrimSpace(text); {
+	case bytes.HasPrefix(text, []byte("\x1f\x8b")) || bytes.HasPrefix(text, []byte("\x28\xb5\x2f\xfd")):
+		return errors.New("the input is compressed; pipe it through gunzip or unzstd")
+	case bytes.IndexByte(text[:min(len(text), 4)], 0) >= 0:
+		return errors.New("the input is UTF-16 or binary, expected UTF-8")
+	case !utf8.Valid(text):
+		return errors.New("invalid JSON: the line is not UTF-8; convert the file, or use the base64 fields for bytes")
+	case bytes.Contains(trimmed, []byte("}\r")):
+		return errors.New("invalid JSON: the lines end with CR, expected LF or CRLF")
+	case string(trimmed) == "{" || bytes.HasPrefix(trimmed, []byte("[")):
+		return errors.New("expected a JSON object on one line; convert an indented file with jq -c . and an array with jq -c '.[]'")
+	}
+	return fmt.Errorf("invalid JSON: %.300s", strings.TrimPrefix(err.Error(), "jsontext: "))
+}
+
 // explainJSONError replaces the library's messages that name Go types.
 func explainJSONError(text []byte, err error) error {
-	if bytes.HasPrefix(text, []byte("\xff\xfe")) || bytes.HasPrefix(text, []byte("\xfe\xff")) {
-		return errors.New("the input is UTF-16, expected UTF-8")
-	}
 	semantic, ok := errors.AsType[*json.SemanticError](err)
-	if !ok {
-		return fmt.Errorf("invalid JSON: %.300s", strings.TrimPrefix(err.Error(), "jsontext: "))
+	if !ok || bytes.HasPrefix(bytes.TrimSpace(text), []byte("[")) {
+		return explainSyntaxError(text, err)
 	}
 	switch name := semantic.JSONPointer.LastToken(); {
 	case errors.Is(err, json.ErrUnknownName):
@@ -184,6 +209,8 @@ func explainJSONError(text []byte, err error) error {
 		return errors.New("expected a JSON object")
 	case name == "list_index":
 		return errors.New("list_index is not an integer of at least 0")
+	case name == "expires_at":
+		return errors.New("expires_at is not a string; give an RFC 3339 time, such as 2030-01-02T15:04:05Z, not a Unix time")
 	case name == "is_hash_expiry":
 		return errors.New("is_hash_expiry is not true or false")
 	case name == "value":

@@ -36,8 +36,12 @@ func (i *importer) getDestination() compare.Namespace {
 }
 
 func (i *importer) compareDatabase(ctx context.Context) error {
-	if _, err := i.connectSource(ctx); err != nil {
+	server, err := i.connectSource(ctx)
+	if err != nil {
 		return err
+	}
+	if server.keyCount == 0 && i.checker.DeletesExtra {
+		return compare.ErrEmptySource
 	}
 	i.progress.StartPhase("comparing")
 	for cursor, hasNextPage := firstCursor, true; hasNextPage; hasNextPage = cursor != firstCursor {
@@ -58,7 +62,7 @@ func (i *importer) compareDatabase(ctx context.Context) error {
 		return err
 	}
 	i.progress.StartPhase("finding extra keys")
-	err := i.getDestination().VisitKeys(ctx, func(items []*wire.Item) error {
+	err = i.getDestination().VisitKeys(ctx, func(items []*wire.Item) error {
 		var keys []string
 		for _, item := range items {
 			if rediscmd.MatchGlob([]byte(i.Match), item.SortKey) {
