@@ -172,6 +172,10 @@ func testComparison(t *testing.T, f importFixture) {
 		[]string{"hget", "diff:{tag}", "a"}, []string{"lrange", "diff:list", "0", "-1"},
 		[]string{"hget", "diff:large-hash", "2999"}, []string{"lindex", "diff:large-list", "2999"})
 	requireEqual(t, f.destination.runCommand(t, "get", "unmatched").Text, "1")
+	for _, change := range [][]string{{"hexpire", "diff:{tag}", "5000", "fields", "1", "b"}, {"hpersist", "diff:{tag}", "fields", "1", "b"}} {
+		f.writeSource(t, change)
+		f.requireComparison(t, 0, `expiry namespace="default" key="diff:{tag}" repaired`, "--match", "diff:{tag}", "--repair")
+	}
 	f.writeSource(t, []string{"sadd", "diff:set", "a"})
 	f.requireComparison(t, 7, `unsupported namespace="default" key="diff:set"`, append(options, "--repair")...)
 }

@@ -87,7 +87,7 @@ func TestCheckerBoundsItsSuspects(t *testing.T) {
 
 func TestClassifyToleratesCloseExpiryTimes(t *testing.T) {
 	const nowMs = 100_000
-	expiring := func(timeMs int64) Value { return Value{StringType, [][]byte{nil}, timeMs} }
+	expiring := func(timeMs int64) Value { return Value{Type: StringType, Content: [][]byte{nil}, ExpiresAtMs: timeMs} }
 	for index, test := range []struct {
 		source, cluster Value
 		expected        Kind

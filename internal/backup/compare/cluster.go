@@ -126,7 +126,7 @@ func (n Namespace) runReads(ctx context.Context, reads ...keyRead) ([]keyReply, 
 // wholeKeyCommands read a key of any type, because the commands for the other types only reply with an error.
 var wholeKeyCommands = [][]string{{"type"}, {"pexpiretime"}, {"get"}, {"hgetall"}, {"lrange", "0", "-1"}}
 
-// ReadKeys reads each key at one moment, unless it exceeds rediscmd.MaxWorkBytes.
+// ReadKeys reads each key's content at one moment, unless it exceeds rediscmd.MaxWorkBytes.
 func (n Namespace) ReadKeys(ctx context.Context, keys []string) ([]StoredKey, error) {
 	if len(keys) == 0 {
 		return nil, nil
@@ -151,10 +151,30 @@ func (n Namespace) ReadKeys(ctx context.Context, keys []string) ([]StoredKey, er
 		stored[index].Conditions = result.conditions
 		if typeName := string(replies[0].text); typeName != "none" {
 			content := slices.Concat(replies[2].bulks, replies[3].bulks, replies[4].bulks)
-			stored[index].Value = Value{typeName, content, max(replies[1].integer, 0)}
+			stored[index].Value = Value{Type: typeName, Content: content, ExpiresAtMs: max(replies[1].integer, 0)}
 		}
 	}
-	return stored, nil
+	return stored, n.readFieldExpiries(ctx, keys, stored)
+}
+
+// readFieldExpiries scans the hashes among stored, because no Redis command of kvgate reads the expiry time of one field.
+func (n Namespace) readFieldExpiries(ctx context.Context, keys []string, stored []StoredKey) error {
+	var scans []*wire.Operation
+	hashes := map[*wire.Operation]*StoredKey{}
+	for index, key := range keys {
+		if stored[index].Type == HashType {
+			scan := NewKeyScan([]byte(key))
+			scans = append(scans, scan)
+			hashes[scan] = &stored[index]
+			stored[index].FieldExpiries = map[string]int64{}
+		}
+	}
+	return n.VisitRows(ctx, scans, func(scan *wire.Operation, row *wire.Item) error {
+		if hash := hashes[scan]; int64(row.ExpiresAtMs) != hash.ExpiresAtMs {
+			hash.FieldExpiries[string(row.SortKey[len(scan.SortKey):])] = int64(row.ExpiresAtMs)
+		}
+		return nil
+	})
 }
 
 func (n Namespace) readLargeKey(ctx context.Context, key []byte) (stored StoredKey, err error) {

@@ -22,13 +22,38 @@ type Value struct {
 	Content [][]byte
 	// ExpiresAtMs is 0 for no expiry.
 	ExpiresAtMs int64
+	// FieldExpiries has the expiry time, or 0, of the fields of a hash that do not have ExpiresAtMs.
+	FieldExpiries map[string]int64
+}
+
+func (v Value) getFieldExpiryMs(field []byte) int64 {
+	if timeMs, isListed := v.FieldExpiries[string(field)]; isListed {
+		return timeMs
+	}
+	return v.ExpiresAtMs
+}
+
+// hasSameExpiry takes values with the same content. It compares hashes by their fields, because kvgate reports a time
+// that all fields share as the hash's.
+func (o Options) hasSameExpiry(expected, actual Value) bool {
+	isClose := func(a, b int64) bool {
+		return (a == 0) == (b == 0) && max(a-b, b-a) <= o.ExpiryTolerance.Milliseconds()
+	}
+	if expected.Type != HashType {
+		return isClose(expected.ExpiresAtMs, actual.ExpiresAtMs)
+	}
+	for pair := range slices.Chunk(expected.Content, 2) {
+		if !isClose(expected.getFieldExpiryMs(pair[0]), actual.getFieldExpiryMs(pair[0])) {
+			return false
+		}
+	}
+	return true
 }
 
 // Classify says how actual, the cluster's value, differs from expected. A key that is about to expire may be absent from either.
 func (o Options) Classify(expected, actual Value, nowMs int64) Kind {
 	toleranceMs := o.ExpiryTolerance.Milliseconds()
 	isGone := func(v Value) bool { return v.Type == "" || v.ExpiresAtMs != 0 && v.ExpiresAtMs <= nowMs+toleranceMs }
-	gapMs := expected.ExpiresAtMs - actual.ExpiresAtMs
 	switch {
 	case isGone(expected) && isGone(actual):
 		return Equal
@@ -38,7 +63,7 @@ func (o Options) Classify(expected, actual Value, nowMs int64) Kind {
 		return Extra
 	case expected.Type != actual.Type || !slices.EqualFunc(expected.Content, actual.Content, bytes.Equal):
 		return OtherValue
-	case max(gapMs, -gapMs) > toleranceMs || (expected.ExpiresAtMs == 0) != (actual.ExpiresAtMs == 0):
+	case !o.hasSameExpiry(expected, actual):
 		return OtherExpiry
 	}
 	return Equal

@@ -155,11 +155,7 @@ func (i *importer) readUnequalKeys(ctx context.Context, entries []*entry, suspec
 	}
 	unequal := map[string]compare.StoredKey{}
 	for index, current := range readable {
-		kind, err := i.classifyEntry(ctx, current, stored[index].Value)
-		if err != nil {
-			return nil, err
-		}
-		if kind == compare.Equal {
+		if kind := i.classifyEntry(current, stored[index].Value); kind == compare.Equal {
 			suspects[current.key].RecordCheck(kind, 0)
 		} else {
 			unequal[current.key] = stored[index]
@@ -177,10 +173,7 @@ func (i *importer) repairEntries(ctx context.Context, entries []*entry, stored m
 			suspects[current.key].RecordCheck(kind, 0)
 			continue
 		}
-		kind, err := i.classifyEntry(ctx, current, actual.Value)
-		if err != nil {
-			return err
-		}
+		kind := i.classifyEntry(current, actual.Value)
 		if suspects[current.key].RecordCheck(kind, compare.ComputeDigest(current.getValue(), actual.Value)) {
 			current.conditions = actual.Conditions
 			repairs = append(repairs, current)
@@ -226,18 +219,9 @@ func (e *entry) getValue() compare.Value {
 	if len(e.content) == 0 {
 		return compare.Value{}
 	}
-	return compare.Value{Type: e.typeName, Content: e.content, ExpiresAtMs: e.expiresAtMs}
+	return compare.Value{Type: e.typeName, Content: e.content, ExpiresAtMs: e.expiresAtMs, FieldExpiries: e.fieldExpiries}
 }
 
-func (i *importer) classifyEntry(ctx context.Context, e *entry, actual compare.Value) (compare.Kind, error) {
-	kind := i.checker.Classify(e.getValue(), actual, int64(i.sender.GetTimeMs()))
-	if len(e.fieldExpiries) == 0 || kind != compare.Equal && kind != compare.OtherExpiry {
-		return kind, nil
-	}
-	// No Redis command of kvgate reads the expiry time of one field.
-	isEqual, err := i.compareHash(ctx, e, i.checker.ExpiryTolerance.Milliseconds())
-	if isEqual {
-		return compare.Equal, err
-	}
-	return compare.OtherExpiry, err
+func (i *importer) classifyEntry(e *entry, actual compare.Value) compare.Kind {
+	return i.checker.Classify(e.getValue(), actual, int64(i.sender.GetTimeMs()))
 }

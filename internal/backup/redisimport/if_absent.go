@@ -138,12 +138,10 @@ func (i *importer) findOutdatedCopies(ctx context.Context, entries []*entry) err
 		}
 	}
 	return i.reader.readKeys(ctx, keys, func(latest []*entry) error {
-		nowMs := int64(i.sender.GetTimeMs())
 		for _, current := range latest {
 			copied := written[current.key]
 			copied.sortFields()
-			if current.prepareComparison() != compare.Equal ||
-				i.checker.Classify(current.getValue(), copied.getValue(), nowMs) != compare.Equal {
+			if current.prepareComparison() != compare.Equal || i.classifyEntry(current, copied.getValue()) != compare.Equal {
 				copied.err = nil
 				i.addChangedKey(current.key)
 			}

@@ -30,7 +30,7 @@ func (i *importer) verifyCopy(ctx context.Context, e *entry) error {
 	if e.keyType == listType {
 		isEqual, err = i.compareList(ctx, e)
 	} else {
-		isEqual, err = i.compareHash(ctx, e, 0)
+		isEqual, err = i.compareHash(ctx, e)
 	}
 	if err != nil {
 		return fmt.Errorf("verify the copy of key=%.200q: %w", e.key, err)
@@ -52,7 +52,7 @@ func (e *entry) getFieldExpiryMs(field string) int64 {
 	return e.expiresAtMs
 }
 
-func (i *importer) compareHash(ctx context.Context, e *entry, toleranceMs int64) (isEqual bool, err error) {
+func (i *importer) compareHash(ctx context.Context, e *entry) (isEqual bool, err error) {
 	unseen := make(map[string][]byte, len(e.content)/2)
 	for pair := range slices.Chunk(e.content, 2) {
 		unseen[string(pair[0])] = pair[1]
@@ -69,8 +69,7 @@ func (i *importer) compareHash(ctx context.Context, e *entry, toleranceMs int64)
 		page := results[0].GetDetail()
 		for _, item := range page.GetItems() {
 			field := string(item.SortKey[len(scan.SortKey):])
-			gapMs := int64(item.ExpiresAtMs) - e.getFieldExpiryMs(field)
-			hasOtherExpiry := max(gapMs, -gapMs) > toleranceMs
+			hasOtherExpiry := int64(item.ExpiresAtMs) != e.getFieldExpiryMs(field)
 			if value, isExpected := unseen[field]; !isExpected || hasOtherExpiry || !bytes.Equal(value, item.Value) {
 				return false, nil
 			}
