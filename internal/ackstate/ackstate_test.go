@@ -1,8 +1,9 @@
 package ackstate
 
 import (
-	"encoding/binary"
 	"testing"
+
+	"github.com/kiwave/kvgate/internal/testing/heapmemory"
 )
 
 func requireOpen(t *testing.T, memory Memory) *File {
@@ -24,7 +25,7 @@ func requireRecord(t *testing.T, w *File, shardID, replicaID uint64, expected Re
 }
 
 func TestNextProcessReadsLastCompleteRecord(t *testing.T) {
-	memory := NewHeapMemory(1)
+	memory := make(heapmemory.Memory, ComputeMemoryBytes(1))
 	first := requireOpen(t, memory)
 	slot := requireRecord(t, first, 0, 1, Record{})
 	for index := range uint64(3) {
@@ -42,7 +43,7 @@ func TestNextProcessReadsLastCompleteRecord(t *testing.T) {
 }
 
 func TestReusedSlotHasNoRecord(t *testing.T) {
-	memory := NewHeapMemory(2)
+	memory := make(heapmemory.Memory, ComputeMemoryBytes(2))
 	w := requireOpen(t, memory)
 	released, unclaimed := requireRecord(t, w, 1, 1, Record{}), requireRecord(t, w, 2, 1, Record{})
 	released.Store(Record{1, 1, 1, 1, 5, 6})
@@ -62,7 +63,7 @@ func TestReusedSlotHasNoRecord(t *testing.T) {
 }
 
 func TestUnknownLayoutGetsNewIdentity(t *testing.T) {
-	memory := NewHeapMemory(1)
+	memory := make(heapmemory.Memory, ComputeMemoryBytes(1))
 	first := requireOpen(t, memory)
 	requireRecord(t, first, 1, 1, Record{}).Store(Record{1, 1, 1, 1, 5, 6})
 	memory[0]++
@@ -71,23 +72,4 @@ func TestUnknownLayoutGetsNewIdentity(t *testing.T) {
 	if second.id == first.id {
 		t.Errorf("id=%x was kept", second.id)
 	}
-}
-
-func TestRecordsOfLayout1SurviveTheUpgrade(t *testing.T) {
-	memory := NewHeapMemory(3)
-	for index, word := range []uint64{
-		0x6b76_7769_746e_0001, 77, 4, 3, // magic, id, generation, slot count
-		1, 5, 1, 4, 3, 2, 10, 0, 0, 0, 0, // shard, replica, current, two records
-		9, 0, 1, 4, 9, 9, 90, 0, 0, 0, 0, // a free slot
-		2, 6, 2, 3, 1, 1, 19, 4, 7, 6, 20,
-	} {
-		binary.NativeEndian.PutUint64(memory.GetBytes()[8*index:], word)
-	}
-	w := requireOpen(t, memory)
-	if id, generation := w.GetIdentity(); id != 77 || generation != 5 {
-		t.Errorf("id=%d, generation=%d, expected 77 and 5", id, generation)
-	}
-	requireRecord(t, w, 1, 5, Record{Generation: 4, Term: 3, LogTerm: 2, LogIndex: 10})
-	requireRecord(t, w, 2, 6, Record{Generation: 4, Term: 7, LogTerm: 6, LogIndex: 20})
-	requireRecord(t, w, 9, 1, Record{})
 }

@@ -84,7 +84,7 @@ func (b *Batch) commitPartIfFull() error {
 	if err = b.view.closeIterator(err); err != nil {
 		return err
 	}
-	if err := shard.store.setPartialEntry(b.state.Shard.ShardId, true); err != nil {
+	if err := shard.store.raiseFormatVersion(formatVersion3); err != nil {
 		return err
 	}
 	shard.cursor = &entryCursor{index, kept.progress}
@@ -92,6 +92,7 @@ func (b *Batch) commitPartIfFull() error {
 	b.state.AppliedIndex, b.state.AppliedTerm, b.takenFragmentCount = kept.previousIndex, kept.previousTerm, 0
 	err = b.Commit()
 	*b = *shard.NewBatch()
+	b.view.auxiliary.view = &b.view
 	b.applyState, b.state.AppliedIndex, b.state.AppliedTerm = kept, index, term
 	if err == nil && shard.store.afterPart != nil {
 		err = shard.store.afterPart()

@@ -26,6 +26,9 @@ func copyState(state *wire.ShardState) *wire.ShardState {
 		CanonicalIdStartMs:     state.CanonicalIdStartMs,
 		IsCorrupt:              state.IsCorrupt,
 		PendingReconfiguration: state.PendingReconfiguration,
+		HashHeaderNamespaces:   state.HashHeaderNamespaces,
+		WatchNamespaces:        state.WatchNamespaces,
+		WatchEndMs:             state.WatchEndMs,
 	}
 }
 

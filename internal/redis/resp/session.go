@@ -53,7 +53,7 @@ type session struct {
 	latestSegment *segment
 	sequences     sequenceTable
 	continuation  continuation
-	arrivals      arrivalClock
+	inputTiming
 	// emitReply is bound once, since a method value per batch would allocate.
 	emitReply func(*call) error
 	// err ends the session once the current command is handled.
@@ -79,8 +79,8 @@ type settings struct {
 	// resemblesGoRedis is set by a HELLO in lower case, which go-redis 9 sends even if it does not name itself.
 	resemblesGoRedis bool
 	// declaredTimeout has the meaning of Options.ClientTimeout.
-	declaredTimeout        time.Duration
-	splitsAcrossPartitions bool
+	declaredTimeout    time.Duration
+	crossPartitionMode CrossPartitionMode
 	// ordersByPartition is pipeline.ordersByPartition for an action that does not set it, and outside actions.
 	ordersByPartition bool
 }
@@ -95,6 +95,7 @@ func newSession(server *Server, connection net.Conn) *session {
 	s.writer.immediate, _ = connection.(immediateWriter)
 	s.writer.socket, _ = unwrapTLS(connection).(activityRecorder)
 	s.pipeline = pipeline{server: server, shedder: newShedder(server, connection), sendReplies: s.trySendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
+	s.pipeline.checkBacklog = s.checkBacklog
 	s.pipeline.refusals = newRefusalView(&s.continuation.latestInputNumber)
 	s.pipeline.unresolved = &unresolvedSet{memory: &unresolvedMemory{serverBytes: &server.unresolvedBytes}}
 	s.emitReply = func(finished *call) error { return s.appendOutput(finished.reply) }
@@ -111,7 +112,7 @@ func (s *session) newResponseCharge() quota.Charge {
 }
 
 func (s *session) resetSettings() {
-	s.settings = settings{protocolVersion: 2, splitsAcrossPartitions: s.server.options.SplitsAcrossPartitions}
+	s.settings = settings{protocolVersion: 2, crossPartitionMode: s.server.options.CrossPartitionMode}
 	s.settings.declaredTimeout = s.server.options.ClientTimeout
 	s.updateClientTimeout()
 	s.setAuthenticated(s.server.options.CheckPassword == nil)
@@ -152,9 +153,7 @@ func (s *session) serve() error {
 func (s *session) answerInput() error {
 	s.acquireWorkspace()
 	defer s.releaseWorkspace()
-	s.pipeline.silentSince = time.Now()
-	isBehind := s.reader.wasFilled || s.reader.recentBytes >= minSplitBytes && s.input.hasUnreadData()
-	s.pipeline.arrivedAt = s.arrivals.recordRead(s.pipeline.silentSince, isBehind)
+	s.recordArrival()
 	parseErr := s.handleInput()
 	s.protectIfAuthenticated()
 	s.submitPending()
