@@ -72,7 +72,7 @@ func newTrustSurvivorsCommand() *cobra.Command {
 				return exitError{errors.New(err.Error()), exitOutcomeUnknown,
 					"The lost nodes are retired on some or all live nodes, and the listed shards have changed. Do not start the lost nodes; repeat the command."}
 			}
-			return cmp.Or(checkRecoveryResult(result), printErr)
+			return cmp.Or(checkRecoveryResult(result, flags.files.Credentials != ""), printErr)
 		},
 	}
 	flags.register(command)
@@ -81,8 +81,9 @@ func newTrustSurvivorsCommand() *cobra.Command {
 	return command
 }
 
-// checkRecoveryResult returns an error with exitDegraded if result needs a further step from the operator.
-func checkRecoveryResult(result controller.RecoveryResult) error {
+// checkRecoveryResult returns an error with exitDegraded if result needs a further step from the operator. Only a
+// secure cluster has revocations. The loss of any other change is what --accept-data-loss has confirmed.
+func checkRecoveryResult(result controller.RecoveryResult, isSecure bool) error {
 	var problems, steps []string
 	if len(result.MissingNodeNames) > 0 {
 		problems = append(problems, "some shards stay unavailable, because these voters are down too: "+strings.Join(result.MissingNodeNames, ", "))
@@ -92,7 +93,7 @@ func checkRecoveryResult(result controller.RecoveryResult) error {
 		problems = append(problems, fmt.Sprintf("these gateways have not confirmed the change: %.500s", strings.Join(result.SilentGateways, ", ")))
 		steps = append(steps, fmt.Sprintf("Stop those gateways, or restart them with --min-generation %d.", result.Generation))
 	}
-	if result.MayHaveLostConfig {
+	if result.MayHaveLostConfig && isSecure {
 		problems = append(problems, "recent configuration changes and revocations may be lost")
 		steps = append(steps, "Check 'kvgate config get', 'kvgate token list' and 'kvgate credentials revoked', and repeat what is missing.")
 	}

@@ -1,0 +1,37 @@
+# Where the time goes
+
+`scripts/time_shares.py bin 50 3500 6700` runs `chat` on 3 storage nodes and 4 gateways. It compares the kernel's counters and the servers'
+histograms over 13 s. The machine has 32 vCPUs (AMD EPYC) and also runs the generator.
+
+This is the target's load on one machine, not the target's fleet. A run of 120 storage nodes and 600 gateways costs about 500 core-hours,
+which we can spend once, after the redesigns. [Scaling](scaling.md) has the only such run so far.
+
+## beb1449a
+
+Three runs. A cell has the run with the least steal time, and then the other two where they differ by more than a tenth. The host withheld
+0.3, 1.8 and 3.7 cores at 3,500 actions/s, and 0.1, 0.2 and 2.5 at 6,700. Percentiles of requests are upper bounds of buckets.
+
+| | 50 actions/s | 3,500 actions/s | 6,700 actions/s, the target |
+| --- | --- | --- | --- |
+| Calls served per second | 14,300 | 1.05M | 0.86M (1.54M, 1.32M). The generator fell behind, so all three runs are invalid |
+| The limit | p50 of 5.1 ms | | 2.7M to 3.5M calls/s |
+| Action p50, ms | 11.4 (12.4, 14.0) | 35 (49, 104) | Over half failed (836, 766) |
+| Action p99, ms | 16 (17, 23) | 62 (83, 261) | 56% unsuccessful (24%, 34%) |
+| One stage at the gateway: half, 90%, 99% done within, ms | 1, 2, 4 | 2, 8, 16 | 128, 256, 512 (64, 128, 256) |
+| One request at a storage node, ms | 0.25, 2, 2 | 0.5, 4, 8 | 8, 64, 128 (4, 32, 64) |
+| One log sync, ms | 0.5, 1, 1 | 0.5, 2, 4 | 0.5, 2, 8 |
+| Cores computing: storage, gateways, generator | 0.3, 0.1, 0.1 | 9.6, 3.3, 3.6 | 11.1, 5.6, 5.0 |
+| Cores in the kernel, for sockets, files and scheduling | 0.3, 0.1, 0.0 | 3.5, 2.2, 1.6 | 2.4, 1.4, 1.4 |
+| Threads that wait for a core | 0.4, 0.2, 0.0 | 5.6, 4.0, 4.6 | 10.7, 7.9, 12.0 |
+| Cores that wait for the disk; idle cores | 0.0; 30.9 | 1.0; 6.4 | 0.5; 4.2 |
+| Least and most busy storage node, cores | 0.2, 0.2 | 4.3, 4.4 | 4.5, 4.5 |
+
+**The limit** is that of a skeleton with the same messages, fsyncs and a fixed 12 µs per write and replica, but no codec, admission, Raft library or
+Pebble, on one event loop per thread. It was measured earlier on the same kind of machine, with 200 and 600 actions outstanding.
+
+**Why the last ones were last.** No node is slower or has more work than another. An action waits for 12 stages, so the slowest tenth of the
+stages decides its latency.
+
+- Unloaded, the time goes to hand-offs. The three log syncs take 1.1 ms of 11.4, and the gateways hold an action for 8.9 ms, twice as long as storage does.
+- At half of the target, 14 threads wait for a core while 6 cores idle. Work arrives in lumps, and a stage's 90th percentile is four times its median.
+- At the target the machine is busy, and storage takes half of it. Each process needs less to do per call.
