@@ -130,6 +130,7 @@ func TestLiveMigrationOfEveryType(t *testing.T) {
 }
 
 func testComparison(t *testing.T, f importFixture) {
+	f.requireComparison(t, 2, "the source is empty", "--delete-extra")
 	largeHash, largeList := []string{"hset", "diff:large-hash"}, []string{"rpush", "diff:large-list"}
 	for index := range 3000 {
 		value := fmt.Sprintf("%03000d", index)
@@ -171,6 +172,10 @@ func testComparison(t *testing.T, f importFixture) {
 		[]string{"hget", "diff:{tag}", "a"}, []string{"lrange", "diff:list", "0", "-1"},
 		[]string{"hget", "diff:large-hash", "2999"}, []string{"lindex", "diff:large-list", "2999"})
 	requireEqual(t, f.destination.runCommand(t, "get", "unmatched").Text, "1")
+	for _, change := range [][]string{{"hexpire", "diff:{tag}", "5000", "fields", "1", "b"}, {"hpersist", "diff:{tag}", "fields", "1", "b"}} {
+		f.writeSource(t, change)
+		f.requireComparison(t, 0, `expiry namespace="default" key="diff:{tag}" repaired`, "--match", "diff:{tag}", "--repair")
+	}
 	f.writeSource(t, []string{"sadd", "diff:set", "a"})
 	f.requireComparison(t, 7, `unsupported namespace="default" key="diff:set"`, append(options, "--repair")...)
 }
