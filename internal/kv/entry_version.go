@@ -10,16 +10,21 @@ import (
 // ValidateOperation returns the failure of an operation that must be neither executed nor proposed, or
 // nil. Batch.Apply can decode every operation that passes.
 func ValidateOperation(namespaceID uint32, operation *wire.Operation) *wire.Result {
-	if (namespaceID == stagingNamespaceID || wire.IsListNamespace(namespaceID)) && operation.Type != wire.OpRestore {
-		return wire.NewFailure(wire.CodeInvalidArgument, "namespace_id=%d is reserved", namespaceID)
-	}
-	if failure := wire.ValidateStorageOperation(namespaceID, operation); failure != nil || operation.Type != wire.OpRedisWrite {
+	if failure := ValidateOperationFields(namespaceID, operation); failure != nil || operation.Type != wire.OpRedisWrite {
 		return failure
 	}
 	if err := rediscmd.ValidateProgram(operation); err != nil {
 		return wire.NewFailure(wire.CodeInvalidArgument, "invalid Redis program: %v", err)
 	}
 	return nil
+}
+
+// ValidateOperationFields is ValidateOperation, except that it does not decode a Redis program.
+func ValidateOperationFields(namespaceID uint32, operation *wire.Operation) *wire.Result {
+	if (namespaceID == stagingNamespaceID || wire.IsListNamespace(namespaceID)) && operation.Type != wire.OpRestore {
+		return wire.NewFailure(wire.CodeInvalidArgument, "namespace_id=%d is reserved", namespaceID)
+	}
+	return wire.ValidateStorageOperation(namespaceID, operation)
 }
 
 // version4SkippedVersions is added to the counter of a shard that leaves wire.EntryVersion3. The replay of such entries can
@@ -53,7 +58,7 @@ func checkRejectedProgram(command *wire.Command, operation *wire.Operation) erro
 	if !wire.RuleValidatedCommands.IsActive(command.EntryVersion) || operation.Type != wire.OpRedisWrite {
 		return nil
 	}
-	if err := rediscmd.ValidateProgram(operation); err != nil {
+	if err := validateLoggedProgram(operation); err != nil {
 		return fmt.Errorf("decode Redis program: %w", err)
 	}
 	return nil

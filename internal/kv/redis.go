@@ -33,7 +33,7 @@ func (b *Batch) applyBudgetedRedisWrite(namespaceID uint32, operation *wire.Oper
 		return &wire.Result{Code: wire.CodeResponseFull}, nil
 	}
 	b.redisWorkBytes = 0
-	result, err := b.applyWrite(namespaceID, operation)
+	result, err := b.applyRedisWrite(namespaceID, operation)
 	b.progress.RedisBudgetBytes -= int64(max(b.redisWorkBytes, len(result.GetValue())))
 	return result, err
 }

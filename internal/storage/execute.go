@@ -32,9 +32,11 @@ type execution struct {
 	isOnWorker bool
 	diskWork   func()
 	// usesLog is set once a part goes through a log.
-	usesLog  bool
-	deadline time.Time
-	span     *tracing.Span
+	usesLog bool
+	// hasScript is set if a part runs a script, whose time is its own cost and no sign of load.
+	hasScript bool
+	deadline  time.Time
+	span      *tracing.Span
 	// queueDelay is the time from the request's arrival until its start.
 	queueDelay time.Duration
 	// pacedFor is the wait for a turn of the limiter's pacer or of the listingLimiter, which is no part of queueDelay.
@@ -137,6 +139,10 @@ func (e *execution) run() {
 	var writes writeRouter
 	var versionGate entryVersionGate
 	for index, operation := range operations {
+		if operation.Type == wire.OpRedisWrite && operation.HasRedisEnvelope(wire.RedisScriptEnvelope) {
+			e.startScript(table, index)
+			continue
+		}
 		if e.results[index] = kv.ValidateOperation(e.request.NamespaceId, operation); e.results[index] != nil {
 			continue
 		}
@@ -211,7 +217,7 @@ func (e *execution) reply(response *wire.Response) {
 		}
 		// A request that waited for a lost leader or quorum says nothing about the load, nor does a large one's own transfer.
 		isLarge := max(len(e.call.Payload), e.memory.charge.Size()) > quota.MaxSmallBytes || e.pacedFor > 0 || e.listings.readCount > 0
-		if len(response.Results) > 0 && !response.Results[0].Code.IsRetryable() && !isLarge {
+		if len(response.Results) > 0 && !response.Results[0].Code.IsRetryable() && !isLarge && !e.hasScript {
 			controller.ObserveDelay(now, resource, now.Sub(e.call.ReceivedAt))
 		}
 		e.node.metrics.latency.Observe(now.Sub(e.call.ReceivedAt).Seconds())
@@ -256,12 +262,17 @@ func (w writeRouter) submit() {
 		e := writes.execution
 		writes.Request.MaxResponseBytes = uint32(max(e.request.ResponseBudget()/len(w), 1))
 		e.unfinished.Add(1)
-		if refusal := e.node.admitWrites(member, writes.Request); refusal != nil {
-			e.node.metrics.countRefusedWrites(refusal.Code, len(writes.indexes))
-			writes.Fail(refusal)
-		} else {
-			member.SubmitWrite(&writes.Write)
-		}
+		e.node.submitWrite(member, &writes.Write)
+	}
+}
+
+// submitWrite queues write on member, or refuses it.
+func (n *Node) submitWrite(member *replica.Replica, write *replica.Write) {
+	if refusal := n.admitWrites(member, write.Request); refusal != nil {
+		n.metrics.countRefusedWrites(refusal.Code, len(write.Request.Operations))
+		write.Fail(refusal)
+	} else {
+		member.SubmitWrite(write)
 	}
 }
 

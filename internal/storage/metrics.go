@@ -14,6 +14,7 @@ import (
 type metrics struct {
 	calls, refusedCalls            prometheus.Counter
 	replicas                       replica.Metrics
+	scripts, scriptConflicts       prometheus.Counter
 	readQueries                    prometheus.Counter
 	confirmRounds                  prometheus.Counter
 	snapshotsSent                  prometheus.Counter
@@ -39,6 +40,8 @@ func newMetrics() *metrics {
 	m.replicas.AppliedEntries = newCounter("applied_entries", "Log entries applied by this node's replicas.")
 	m.confirmRounds = newCounter("confirm_rounds", "Messages sent to confirm leadership for reads.")
 	m.readQueries = newCounter("read_queries", "Requests of gateways that only validate a read from another replica or from their cache.")
+	m.scripts = newCounter("scripts", "Redis scripts that this node's leaders have queued.")
+	m.scriptConflicts = newCounter("script_conflicts", "Attempts to commit those scripts whose rows had changed.")
 	m.replicas.Elections = newCounter("elections_won", "Leaderships that this node's replicas have started.")
 	m.snapshotsSent = newCounter("snapshots_sent", "Snapshots sent completely.")
 	m.replicas.SnapshotsInstalled = newCounter("snapshots_installed", "Snapshots installed.")

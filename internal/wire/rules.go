@@ -59,5 +59,6 @@ const (
 // The rules of entry version 5.
 const (
 	RuleChecksummedState Rule = EntryVersion5 // A replica's checksum covers every replicated field of the ShardState.
+	RuleCommitMembers    Rule = EntryVersion5 // The commit of several scripts can record a reply under each request ID.
 	RuleAppend           Rule = EntryVersion5 // OpAppend exists, and a put that creates such a sort key raises the counter of versions.
 )

@@ -11,6 +11,7 @@ import (
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/resp3"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -33,7 +34,7 @@ var (
 	// snapshotRefusal is not Redis Cluster's TRYAGAIN, after which go-redis sends the whole pipeline again.
 	snapshotRefusal = wire.NewRefusal(wire.CodeUnavailable, admission.RetryAfter,
 		"keys in several partitions kept changing during repeated reads, so there is no atomic reply; give them one hash tag, or read them with separate commands")
-	droppedPartReply = encodeError("RESULTEXPIRED the command has run, but the replies of its transaction exceed %d bytes or the free memory",
+	droppedPartReply = resp3.EncodeError("RESULTEXPIRED the command has run, but the replies of its transaction exceed %d bytes or the free memory",
 		maxCollectedBytes)
 	splitMemoryRefusal = wire.NewRefusal(wire.CodeOverloaded, quota.RetryAfter, "the sidecar's memory for commands across partitions is in use")
 )
@@ -167,7 +168,7 @@ func splitByPartition(command *rediscmd.Command, arguments [][]byte, flags wire.
 // collectParts runs every part once. It returns their results, or else the command's error reply.
 func (s *session) collectParts(split *splitCommand) (results []partResult, failure []byte) {
 	if s.err != nil {
-		return nil, encodeError("ERR the connection is closing: %v", s.err)
+		return nil, resp3.EncodeError("ERR the connection is closing: %v", s.err)
 	}
 	results = make([]partResult, 0, len(split.parts))
 	collectedBytes := 0
@@ -184,7 +185,7 @@ func (s *session) collectParts(split *splitCommand) (results []partResult, failu
 		case isError:
 			failure = finished.reply
 		case collectedBytes > maxCollectedBytes:
-			failure = encodeError("ERR the reply exceeds the limit of %d bytes; ask for fewer keys", maxCollectedBytes)
+			failure = resp3.EncodeError("ERR the reply exceeds the limit of %d bytes; ask for fewer keys", maxCollectedBytes)
 		case collectedBytes > unchargedResultBytes && !split.charge.TryAdd(len(finished.reply)):
 			s.pipeline.refusals.refusePartition(finished.partitionKey, replyMemoryRefusal)
 			failure = encodeFailure(replyMemoryRefusal)
@@ -195,7 +196,7 @@ func (s *session) collectParts(split *splitCommand) (results []partResult, failu
 	})
 	if err != nil && failure == nil {
 		s.fail(err)
-		failure = encodeError("PARTIAL the connection is closing: %v", err)
+		failure = resp3.EncodeError("PARTIAL the connection is closing: %v", err)
 	}
 	return results, failure
 }
@@ -219,8 +220,8 @@ func (c *splitCommand) mergeRepliesOrErrors(results []partResult) []byte {
 		}
 	}
 	if failedCount > 0 {
-		return encodeError("PARTIAL the command failed in %d of %d partitions and applied in the others; last error: %s",
-			failedCount, len(results), parseToken(failure).content)
+		return resp3.EncodeError("PARTIAL the command failed in %d of %d partitions and applied in the others; last error: %s",
+			failedCount, len(results), resp3.ParseToken(failure).Content)
 	}
 	return c.mergeReplies(results)
 }
@@ -274,19 +275,19 @@ func (c *splitCommand) mergeReplies(results []partResult) []byte {
 	case rediscmd.TypeArray:
 		remainders := make([][]byte, len(results))
 		for index, result := range results {
-			remainders[index] = result.reply[parseToken(result.reply).size:]
+			remainders[index] = result.reply[resp3.ParseToken(result.reply).Size:]
 		}
 		merged := rediscmd.AppendHeader(nil, rediscmd.TypeArray, len(c.partIndexes))
 		for _, partIndex := range c.partIndexes {
 			var element []byte
-			element, remainders[partIndex] = cutReply(remainders[partIndex])
+			element, remainders[partIndex] = resp3.CutReply(remainders[partIndex])
 			merged = append(merged, element...)
 		}
 		return merged
 	case rediscmd.TypeInteger:
 		var sum int64
 		for _, result := range results {
-			count, _ := rediscmd.ParseInteger(parseToken(result.reply).content)
+			count, _ := rediscmd.ParseInteger(resp3.ParseToken(result.reply).Content)
 			sum += count
 		}
 		return rediscmd.AppendInteger(nil, sum)

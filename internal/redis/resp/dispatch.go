@@ -7,11 +7,10 @@ import (
 	"strings"
 
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/resp3"
+	"github.com/kiwave/kvgate/internal/redis/scriptrun"
 	"github.com/kiwave/kvgate/internal/wire"
 )
-
-// maxNameBytes is above the length of every command's name.
-const maxNameBytes = 32
 
 // A sessionCommand is a command that the sidecar handles itself.
 type sessionCommand struct {
@@ -46,10 +45,10 @@ func init() {
 		"watch":   {arity: -2, run: (*session).runWatch},
 		"unwatch": {arity: 1, run: (*session).runUnwatch},
 
-		"eval":       {arity: -firstKeyIndex, run: (*session).runEval, allowsTransaction: true},
-		"evalsha":    {arity: -firstKeyIndex, run: (*session).runEval, allowsTransaction: true},
-		"eval_ro":    {arity: -firstKeyIndex, run: (*session).runEval, allowsTransaction: true},
-		"evalsha_ro": {arity: -firstKeyIndex, run: (*session).runEval, allowsTransaction: true},
+		"eval":       {arity: -scriptrun.FirstKeyIndex, run: (*session).runEval, allowsTransaction: true},
+		"evalsha":    {arity: -scriptrun.FirstKeyIndex, run: (*session).runEval, allowsTransaction: true},
+		"eval_ro":    {arity: -scriptrun.FirstKeyIndex, run: (*session).runEval, allowsTransaction: true},
+		"evalsha_ro": {arity: -scriptrun.FirstKeyIndex, run: (*session).runEval, allowsTransaction: true},
 		"script":     {arity: -2, run: (*session).runScript},
 
 		"kvgate.action":         {arity: -1, run: (*session).runAction},
@@ -83,7 +82,7 @@ func (s *session) dispatch(arguments [][]byte) {
 		s.settings.resemblesGoRedis = true
 		s.updateClientTimeout()
 	}
-	name := foldName(arguments[0])
+	name := resp3.FoldName(arguments[0])
 	if command := rediscmd.FindCommand(name); command != nil && s.isAuthenticated {
 		s.dispatchData(command, arguments, nil)
 		return
@@ -110,16 +109,6 @@ func (s *session) dispatch(arguments [][]byte) {
 	default:
 		command.run(s, arguments)
 	}
-}
-
-// foldName converts a command's name to lower case, in place.
-func foldName(name []byte) []byte {
-	for index, character := range name[:min(len(name), maxNameBytes)] {
-		if 'A' <= character && character <= 'Z' {
-			name[index] = character - 'A' + 'a'
-		}
-	}
-	return name
 }
 
 func describeUnknownCommand(arguments [][]byte) string {
@@ -162,7 +151,7 @@ func (s *session) markRequestedState(arguments [][]byte) {
 
 // discardCommand leaves the connection's state as a rejected command does. The caller answers it.
 func (s *session) discardCommand(arguments [][]byte) {
-	name := foldName(arguments[0])
+	name := resp3.FoldName(arguments[0])
 	if s.markRequestedState(arguments); isExec(arguments) || string(name) == "discard" {
 		s.endTransaction()
 	} else if s.transaction != nil {

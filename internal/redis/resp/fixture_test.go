@@ -25,6 +25,8 @@ type storeExecutor struct {
 	shard *kv.Shard
 	// intercept, if set, may return a result in place of an operation's execution.
 	intercept func(*wire.Operation) *wire.Result
+	// runScript, if set, is the leader. Otherwise the cluster rejects scripts, as during an upgrade, and the sidecar runs them.
+	runScript func(*wire.Operation) *wire.Result
 	// roundSizes has the number of operations of each call.
 	roundSizes []int
 }
@@ -42,7 +44,14 @@ func (e *storeExecutor) ExecuteIndependent(operations []*wire.Operation, _ time.
 		if operation.IsWrite() && operation.RequestId == nil {
 			operation.RequestId = wire.NewRequestID(time.Now(), operation.RoutingHash())
 		}
-		if answers[index] = wire.ValidateOperation(operation); answers[index] == nil && e.intercept != nil {
+		answers[index] = wire.ValidateOperation(operation)
+		switch isScript := operation.HasRedisEnvelope(wire.RedisScriptEnvelope); {
+		case answers[index] != nil:
+		case isScript && e.runScript != nil:
+			answers[index] = e.runScript(operation)
+		case isScript:
+			answers[index] = kv.ValidateOperation(1, operation)
+		case e.intercept != nil:
 			answers[index] = e.intercept(operation)
 		}
 		if answers[index] == nil {

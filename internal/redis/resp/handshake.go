@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/resp3"
 )
 
 const (
@@ -42,8 +43,8 @@ func (s *session) runHello(arguments [][]byte) {
 	// Earlier commands are answered in the earlier protocol.
 	s.flushPending()
 	s.settings = updated
-	s.reply(encodeAggregate(rediscmd.TypeMap, "server", "redis", "version", redisVersion, "proto", updated.protocolVersion, "id", int(s.id),
-		"mode", "standalone", "role", "master", "modules", encodeAggregate(rediscmd.TypeArray)))
+	s.reply(resp3.EncodeAggregate(rediscmd.TypeMap, "server", "redis", "version", redisVersion, "proto", updated.protocolVersion, "id", int(s.id),
+		"mode", "standalone", "role", "master", "modules", resp3.EncodeAggregate(rediscmd.TypeArray)))
 }
 
 // applyHelloOptions returns nil or an error reply.
@@ -55,7 +56,7 @@ func (s *session) applyHelloOptions(options [][]byte, updated *settings) (failur
 		case rediscmd.IsKeyword(options[0], "setname") && len(options) >= 2:
 			failure, options = setClientAttribute(&updated.name, options[1]), options[2:]
 		default:
-			failure = encodeError("ERR Syntax error in HELLO option '%.64s'", options[0])
+			failure = resp3.EncodeError("ERR Syntax error in HELLO option '%.64s'", options[0])
 		}
 	}
 	return failure
@@ -67,7 +68,7 @@ func (s *session) authenticate(user, password []byte) []byte {
 	check := s.server.options.CheckPassword
 	if isValid := check == nil || check(password); !isValid || string(user) != defaultUser {
 		s.server.stats.failedAuthenticationCount.Add(1)
-		return encodeError("WRONGPASS invalid username-password pair or user is disabled.")
+		return resp3.EncodeError("WRONGPASS invalid username-password pair or user is disabled.")
 	}
 	s.setAuthenticated(true)
 	s.refusedStates &^= stateUser
@@ -163,10 +164,10 @@ func (s *session) replyUnknownSubcommand(arguments [][]byte) {
 // setClientAttribute returns nil or an error reply.
 func setClientAttribute(attribute *string, value []byte) []byte {
 	if len(value) > maxClientNameBytes {
-		return encodeError("ERR the name is %d bytes, the limit is %d", len(value), maxClientNameBytes)
+		return resp3.EncodeError("ERR the name is %d bytes, the limit is %d", len(value), maxClientNameBytes)
 	}
 	if bytes.ContainsFunc(value, func(character rune) bool { return character < '!' || character > '~' }) {
-		return encodeError("ERR Client names cannot contain spaces, newlines or special characters.")
+		return resp3.EncodeError("ERR Client names cannot contain spaces, newlines or special characters.")
 	}
 	*attribute = string(value)
 	return nil

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/resp3"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -132,7 +133,7 @@ func (s *session) checkEmptyHashPage(key []byte, page *wire.ResultDetail) []byte
 	switch result := s.pipeline.executeOperation(&wire.Operation{Type: wire.OpRedisRead, PartitionKey: rediscmd.GetPartitionKey(key), Value: program}); {
 	case result.Code != wire.CodeOK:
 		return encodeFailure(result)
-	case parseToken(result.Value).replyType == rediscmd.TypeError:
+	case resp3.ParseToken(result.Value).Type == rediscmd.TypeError:
 		return bytes.Clone(result.Value)
 	}
 	return nil
@@ -143,7 +144,7 @@ func (s *session) encodeScanPage(key []byte, prefixBytes int, page *wire.ResultD
 	for _, item := range page.GetItems() {
 		field := item.SortKey[prefixBytes:]
 		if len(field) == 0 {
-			return encodeError(rediscmd.MessageWrongType)
+			return resp3.EncodeError(rediscmd.MessageWrongType)
 		}
 		if !matchGlob(options.pattern, field) {
 			continue
@@ -156,5 +157,5 @@ func (s *session) encodeScanPage(key []byte, prefixBytes int, page *wire.ResultD
 	if page != nil && page.ResumeAfter != nil {
 		cursor = s.server.cursors.add(scanPosition{wire.PartitionHash(key), bytes.Clone(page.ResumeAfter)})
 	}
-	return encodeAggregate(rediscmd.TypeArray, strconv.FormatInt(cursor, 10), encodeAggregate(rediscmd.TypeArray, elements...))
+	return resp3.EncodeAggregate(rediscmd.TypeArray, strconv.FormatInt(cursor, 10), resp3.EncodeAggregate(rediscmd.TypeArray, elements...))
 }

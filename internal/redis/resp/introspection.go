@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/resp3"
 )
 
 // configParameters are the Redis parameters that have a true equivalent.
@@ -26,17 +27,17 @@ func (s *session) runConfig(arguments [][]byte) {
 	var pairs []any
 	for _, parameter := range configParameters {
 		if slices.ContainsFunc(arguments[2:], func(pattern []byte) bool {
-			return len(pattern) <= maxPatternBytes && matchGlob(foldName(pattern), []byte(parameter[0]))
+			return len(pattern) <= maxPatternBytes && matchGlob(resp3.FoldName(pattern), []byte(parameter[0]))
 		}) {
 			pairs = append(pairs, parameter[0], parameter[1])
 		}
 	}
-	s.reply(encodeAggregate(rediscmd.TypeMap, pairs...))
+	s.reply(resp3.EncodeAggregate(rediscmd.TypeMap, pairs...))
 }
 
 func (s *session) runTime([][]byte) {
 	now := time.Now()
-	s.reply(encodeAggregate(rediscmd.TypeArray, strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond()/1000)))
+	s.reply(resp3.EncodeAggregate(rediscmd.TypeArray, strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond()/1000)))
 }
 
 func (s *session) runInfo(arguments [][]byte) {
@@ -84,7 +85,7 @@ func (s *session) runCommand(arguments [][]byte) {
 		}
 	case rediscmd.IsKeyword(arguments[1], "info"):
 		for _, name := range arguments[2:] {
-			elements = append(elements, descriptions[string(foldName(name))])
+			elements = append(elements, descriptions[string(resp3.FoldName(name))])
 		}
 	case len(arguments) == 2 && rediscmd.IsKeyword(arguments[1], "list"):
 		for _, name := range names {
@@ -98,15 +99,15 @@ func (s *session) runCommand(arguments [][]byte) {
 		s.replyUnknownSubcommand(arguments)
 		return
 	}
-	s.reply(encodeAggregate(rediscmd.TypeArray, elements...))
+	s.reply(resp3.EncodeAggregate(rediscmd.TypeArray, elements...))
 }
 
 // describeCommands returns the encoded entry of COMMAND for each name.
 func describeCommands() map[string]any {
 	descriptions := map[string]any{}
 	describe := func(name string, arity int, flag string, firstKey, lastKey, keyStep int) {
-		emptySet := encodeAggregate(rediscmd.TypeSet)
-		descriptions[name] = encodeAggregate(rediscmd.TypeArray, name, arity, encodeAggregate(rediscmd.TypeSet, rediscmd.AppendStatus(nil, flag)),
+		emptySet := resp3.EncodeAggregate(rediscmd.TypeSet)
+		descriptions[name] = resp3.EncodeAggregate(rediscmd.TypeArray, name, arity, resp3.EncodeAggregate(rediscmd.TypeSet, rediscmd.AppendStatus(nil, flag)),
 			firstKey, lastKey, keyStep, emptySet, emptySet, emptySet, emptySet)
 	}
 	for _, command := range rediscmd.ListCommands() {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/resp3"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -204,7 +205,7 @@ func (p *pipeline) finishOrderedReads(calls []call, next int) (_ int, isComplete
 // takeReply returns the reply of the call at index, or nil if the program did not reach it.
 func (r *plannedRead) takeReply(calls []call, index int) (reply []byte) {
 	for isFound := false; !isFound; r.replyIndex = calls[r.replyIndex].next {
-		reply, r.replies = cutReply(r.replies)
+		reply, r.replies = resp3.CutReply(r.replies)
 		isFound = r.replyIndex == index
 	}
 	return reply

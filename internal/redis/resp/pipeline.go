@@ -7,6 +7,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/resp3"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -27,7 +28,7 @@ const (
 )
 
 var (
-	malformedReply = encodeError("ERR the storage node's reply is malformed")
+	malformedReply = resp3.EncodeError("ERR the storage node's reply is malformed")
 	// emittedReply replaces a reply that has been emitted, which frees it and leaves its call finished.
 	emittedReply = []byte{}
 )
@@ -323,7 +324,7 @@ func (p *pipeline) distributeReplies(calls []call, sent *group, result *wire.Res
 	p.heldBytes += len(replies)
 	for index, position := sent.first, 0; position < sent.count; index, position = calls[index].next, position+1 {
 		answered := &calls[index]
-		if answered.reply, replies = cutReply(replies); answered.reply != nil {
+		if answered.reply, replies = resp3.CutReply(replies); answered.reply != nil {
 			answered.fingerprint, answered.valueFingerprint = result.Version, result.ValueFingerprint
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/resp3"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -19,8 +20,6 @@ const (
 	// maxReadAheadBytes is how far the buffer grows for a long pipeline of complete commands.
 	maxReadAheadBytes = 256 << 10
 	maxInlineBytes    = 64 << 10
-	// maxLengthLineBytes fits a type byte, any 64-bit integer and CRLF.
-	maxLengthLineBytes = 23
 )
 
 // inputLimits bound one command.
@@ -83,7 +82,7 @@ func (r *reader) fill() error {
 	}
 	switch capacity := cap(r.buffer); {
 	case len(r.buffer) == capacity:
-		if r.resize(max(min(2*capacity, r.limits.commandBytes+maxLengthLineBytes), baseBufferBytes)) {
+		if r.resize(max(min(2*capacity, r.limits.commandBytes+resp3.MaxLengthLineBytes), baseBufferBytes)) {
 			break
 		}
 		if r.buffer[0] != rediscmd.TypeArray {
@@ -152,7 +151,7 @@ func (r *reader) parseCommand() ([][]byte, error) {
 
 func (r *reader) parseArray(input []byte) (isComplete bool, err error) {
 	if r.parsedBytes == 0 {
-		count, lineBytes, isValid := parseLengthLine(input)
+		count, lineBytes, isValid := resp3.ParseLengthLine(input)
 		switch {
 		case !isValid:
 			return false, newProtocolError("invalid multibulk length")
@@ -200,34 +199,11 @@ func parseBulkHeader(input []byte) (length int64, lineBytes int, err error) {
 	if len(input) > 0 && input[0] != rediscmd.TypeBulk {
 		return 0, 0, newProtocolError("expected '$', got %q", rune(input[0]))
 	}
-	length, lineBytes, isValid := parseLengthLine(input)
+	length, lineBytes, isValid := resp3.ParseLengthLine(input)
 	if !isValid || length < 0 {
 		return 0, 0, newProtocolError("invalid bulk length")
 	}
 	return length, lineBytes, nil
-}
-
-// parseLengthLine parses a type byte, an integer and CRLF. lineBytes is 0 if the line is incomplete.
-func parseLengthLine(input []byte) (length int64, lineBytes int, isValid bool) {
-	const maxDigitCount = 18 // Never overflows.
-	end := bytes.IndexByte(input[:min(len(input), maxLengthLineBytes)], '\n')
-	if end < 0 {
-		return 0, 0, len(input) < maxLengthLineBytes
-	}
-	if end < 3 || input[end-1] != '\r' {
-		return 0, 0, false
-	}
-	digits, isNegative := bytes.CutPrefix(input[1:end-1], []byte("-"))
-	for _, digit := range digits {
-		if digit < '0' || digit > '9' {
-			return 0, 0, false
-		}
-		length = length*10 + int64(digit-'0')
-	}
-	if isNegative {
-		length = -length
-	}
-	return length, end + 1, len(digits) > 0 && len(digits) <= maxDigitCount
 }
 
 func (r *reader) parseInline(input []byte) (isComplete bool, err error) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/resp3"
+	"github.com/kiwave/kvgate/internal/redis/scriptrun"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -12,7 +14,7 @@ import (
 // not state of the connection, so it survives connection pools and a client's own resends.
 func (s *session) runOnce(arguments [][]byte) {
 	requestID, wrapped := bytes.Clone(arguments[1]), arguments[2:]
-	name := foldName(wrapped[0])
+	name := resp3.FoldName(wrapped[0])
 	switch command := rediscmd.FindCommand(name); {
 	case len(requestID) == 0 || len(requestID) > wire.MaxRequestIDBytes:
 		s.rejectCommand(arguments, fmt.Sprintf("ERR request_id is %d bytes, expected 1 to %d", len(requestID), wire.MaxRequestIDBytes))
@@ -22,7 +24,7 @@ func (s *session) runOnce(arguments [][]byte) {
 		s.executeTransaction(requestID)
 	case s.transaction != nil:
 		s.reject("ERR inside MULTI a request ID covers the whole transaction; end it with KVGATE.ONCE request_id EXEC")
-	case evalNames[string(name)] != "" && len(wrapped) >= firstKeyIndex:
+	case evalNames[string(name)] != "" && len(wrapped) >= scriptrun.FirstKeyIndex:
 		s.dispatchScript(wrapped, requestID)
 	case command == nil && sessionCommands[string(name)].run == nil:
 		s.replyError("%s", describeUnknownCommand(wrapped))
@@ -71,14 +73,14 @@ func (s *session) fetchOutcome(operationType wire.OperationType, arguments [][]b
 	}
 	var replies []any
 	if recorded.GetOperationType() == wire.OpRedisWrite {
-		for reply, rest := cutReply(recorded.GetResult().GetValue()); reply != nil; reply, rest = cutReply(rest) {
+		for reply, rest := resp3.CutReply(recorded.GetResult().GetValue()); reply != nil; reply, rest = resp3.CutReply(rest) {
 			replies = append(replies, reply)
 		}
 	}
-	fields := []any{"outcome", outcome, "final", finality, "replies", encodeAggregate(rediscmd.TypeArray, replies...)}
+	fields := []any{"outcome", outcome, "final", finality, "replies", resp3.EncodeAggregate(rediscmd.TypeArray, replies...)}
 	// An error inside the reply would make most clients raise it, and so hide the outcome.
 	if recorded.GetResult().GetCode() == wire.CodeResultExpired {
 		fields = append(fields, "result_expired", 1)
 	}
-	s.reply(encodeAggregate(rediscmd.TypeMap, fields...))
+	s.reply(resp3.EncodeAggregate(rediscmd.TypeMap, fields...))
 }

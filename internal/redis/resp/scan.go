@@ -10,6 +10,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/resp3"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -162,7 +163,7 @@ func (s *session) runScan(arguments [][]byte) {
 			scan = &keyScan{position: position} // The shard is busy, so the next call repeats this one.
 		}
 	}
-	s.reply(encodeAggregate(rediscmd.TypeArray, strconv.FormatInt(s.server.cursors.encodeKeyCursor(position, scan.position), 10), scan.encodeKeys()))
+	s.reply(resp3.EncodeAggregate(rediscmd.TypeArray, strconv.FormatInt(s.server.cursors.encodeKeyCursor(position, scan.position), 10), scan.encodeKeys()))
 }
 
 // runKeys handles KEYS pattern as one complete scan.
@@ -190,9 +191,9 @@ func (s *session) collectKeys(scan *keyScan) []byte {
 		case time.Since(advancedAt) > s.server.options.Timeout:
 			return encodeFailure(wire.NewRefusal(wire.CodeOverloaded, quota.RetryAfter, "other listings have kept KEYS from advancing; use SCAN"))
 		case scan.keyCount > maxKeysKeyCount || len(scan.encodedKeys) > maxKeysReplyBytes:
-			return encodeError("ERR KEYS exceeds the limit of %d keys to examine or %d bytes to return; use SCAN", maxKeysKeyCount, maxKeysReplyBytes)
+			return resp3.EncodeError("ERR KEYS exceeds the limit of %d keys to examine or %d bytes to return; use SCAN", maxKeysKeyCount, maxKeysReplyBytes)
 		case scan.position != nil && scan.pageCount-scan.innerPageCount >= minKeysPages+scan.rowCount/minKeysPageRows && time.Now().After(deadline):
-			return encodeError("ERR KEYS has not passed the other namespaces and deleted keys within timeout=%s; use SCAN", s.server.options.Timeout)
+			return resp3.EncodeError("ERR KEYS has not passed the other namespaces and deleted keys within timeout=%s; use SCAN", s.server.options.Timeout)
 		case len(scan.encodedKeys) > max(charge.Size(), unchargedResultBytes) && !charge.TryAdd(len(scan.encodedKeys)-charge.Size()):
 			return encodeFailure(replyMemoryRefusal)
 		}

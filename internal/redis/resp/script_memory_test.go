@@ -3,6 +3,7 @@ package resp
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,24 +49,23 @@ func TestPendingScriptsDoNotKeepEvictedCode(t *testing.T) {
 	}
 	getHeapBytes := f.observeFirstOperation(measureLiveHeapBytes)
 	client.exchange("exec", expected...)
-	if usedBytes := getHeapBytes() - baseBytes; usedBytes > 2*maxScriptCacheBytes {
-		t.Errorf("used_bytes=%d, expected at most %d", usedBytes, 2*maxScriptCacheBytes)
+	if usedBytes := getHeapBytes() - baseBytes; usedBytes > 2*scriptCacheBytes {
+		t.Errorf("used_bytes=%d, expected at most %d", usedBytes, 2*scriptCacheBytes)
 	}
 }
 
 func TestPipelineOfDistinctScriptsIsExecutedInParts(t *testing.T) {
 	f := newFixture(t, Options{Timeout: time.Minute})
 	client := f.dial()
-	var commands, expected []string
+	var commands, expected, digests []string
 	for index := range 50 {
-		script, _ := f.server.scripts.loadScript(fmt.Appendf(nil, "%60000s return redis.call('incr', KEYS[1]) -- %d", "", index))
-		commands, expected = append(commands, "evalsha "+script.sha1+" 1 k"), append(expected, fmt.Sprintf(":%d\r", index+1))
+		script, _ := f.server.scripts.LoadScript(fmt.Appendf(nil, "%60000s return redis.call('incr', KEYS[1]) -- %d", "", index))
+		digests = append(digests, script.SHA1)
+		commands, expected = append(commands, "evalsha "+script.SHA1+" 1 k"), append(expected, fmt.Sprintf(":%d\r", index+1))
 	}
 	// The session parses only the commands before the flush until it has executed them.
 	getScriptCount := f.observeFirstOperation(func() int {
-		f.server.scripts.mutex.Lock()
-		defer f.server.scripts.mutex.Unlock()
-		return f.server.scripts.scripts.Len()
+		return len(slices.DeleteFunc(slices.Clone(digests), func(sha1 string) bool { return f.server.scripts.FindScript(sha1) == nil }))
 	})
 	client.exchange(strings.Join(commands, ";")+";script flush", append(expected, "+OK")...)
 	if scriptCount := getScriptCount(); scriptCount != len(commands) {
@@ -78,7 +78,7 @@ func TestScriptMemoryIsChargedDuringItsRun(t *testing.T) {
 	f := newFixture(t, Options{Timeout: time.Minute, ResponsePool: pool})
 	client := f.dial()
 	getUsedBytes := f.observeFirstOperation(func() int {
-		f.server.scripts.removeScripts()
+		f.server.scripts.RemoveScripts()
 		return int(pool.Used())
 	})
 	client.exchange(fmt.Sprintf(`eval "%s" 1 k`, buildLargeScript(1)), ":1")

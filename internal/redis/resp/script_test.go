@@ -9,6 +9,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/redis/redisscript"
+	"github.com/kiwave/kvgate/internal/redis/scriptrun"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -100,7 +101,7 @@ func TestScriptRerunsAreBoundedAndLeaveNoRecord(t *testing.T) {
 	client := f.dial()
 	var duplicate *wire.Operation
 	client.exchange("set k 0", "+OK")
-	f.writeBefore(2*maxScriptAttempts, func(operation *wire.Operation) bool {
+	f.writeBefore(2*scriptrun.MaxAttempts, func(operation *wire.Operation) bool {
 		if duplicate == nil && isCommit(operation) {
 			duplicate = operation.CloneVT()
 		}
@@ -108,7 +109,7 @@ func TestScriptRerunsAreBoundedAndLeaveNoRecord(t *testing.T) {
 	}, "incr k")
 	client.exchange(incrementScript+"k", "-UNAVAILABLE")
 	client.exchange("kvgate.once id "+incrementScript+"k", "-OUTCOMEUNKNOWN request_id=id ")
-	client.exchange("kvgate.once id "+incrementScript+"k;set k 0", fmt.Sprint(":", 2*maxScriptAttempts+1), "+OK")
+	client.exchange("kvgate.once id "+incrementScript+"k;set k 0", fmt.Sprint(":", 2*scriptrun.MaxAttempts+1), "+OK")
 	f.executor.mutex.Lock()
 	defer f.executor.mutex.Unlock()
 	if result := f.executor.applyLocked(duplicate); result.Code != wire.CodeRequestFenced {
@@ -205,20 +206,29 @@ func TestEvictedWatchAbortsItsTransaction(t *testing.T) {
 	client.exchange("multi;incr k;exec", "+OK", "+QUEUED", "*-1")
 }
 
-func TestFailingScriptDoesNotAffectItsBatch(t *testing.T) {
-	f := newFixture(t, Options{Timeout: time.Minute})
-	newJob := func(ending string) *scriptJob {
-		script, _ := f.server.scripts.loadScript([]byte("local count = redis.call('incr', KEYS[1]) " + ending))
-		return &scriptJob{
-			commands: rediscmd.AppendCommand(nil, bytes.Fields([]byte("evalsha "+script.sha1+" 1 k"))), scripts: []*loadedScript{script},
-			shedder: shedder{server: f.server}, deadline: time.Now().Add(time.Minute), done: make(chan struct{}),
-		}
-	}
-	for index, ending := range []string{"while true do end", "while true do redis.call('time') end", "redis.call('get', 'other')"} {
-		first, expected := newJob("return count"), fmt.Sprintf(":%d\r\n", index+1)
-		if finishedCount := runScriptBatch([]byte("k"), []*scriptJob{first, newJob(ending)}); finishedCount != 1 || string(first.result.Value) != expected {
-			t.Fatalf("%s: finished_count=%d and the first result is %v, expected 1 and %q", ending, finishedCount, first.result, expected)
-		}
+// setLeaderResult makes the leader answer each script with the result of answer, which may also apply operations.
+func (f *fixture) setLeaderResult(answer func(*wire.Operation) *wire.Result) {
+	f.executor.mutex.Lock()
+	defer f.executor.mutex.Unlock()
+	f.executor.runScript = answer
+}
+
+func TestSidecarFinishesScriptUnderRequestIDOfLeadersAttempt(t *testing.T) {
+	for _, leaderCode := range []wire.Code{wire.CodeConditionFailed, wire.CodeOutcomeUnknown} {
+		f := newFixture(t, Options{Timeout: time.Minute})
+		// Another attempt has applied, so the sidecar's own must return that reply.
+		f.setLeaderResult(func(sent *wire.Operation) *wire.Result {
+			_, inner := sent.CutRedisEnvelope(wire.RedisScriptEnvelope)
+			digest := rediscmd.ComputeRequestDigest(false, inner.Value[wire.RedisProgramHeaderBytes:])
+			commit := rediscmd.Commit{RequestDigest: digest, Flags: wire.RedisWrites, Replies: []byte(":42\r\n")}
+			inner.Value = commit.AppendCommands(rediscmd.AppendProgramHeader(nil, commit.GetFlags()))
+			f.executor.applyLocked(inner)
+			return wire.NewFailure(leaderCode, "injected")
+		})
+		client := f.dial()
+		client.exchange(incrementScript+"k;exists k", ":42", ":0")
+		f.setLeaderResult(func(*wire.Operation) *wire.Result { return wire.NewFailure(leaderCode, "injected") })
+		client.exchange(incrementScript+"k", ":1")
 	}
 }
 

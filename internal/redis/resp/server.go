@@ -17,6 +17,7 @@ import (
 	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/quota"
+	"github.com/kiwave/kvgate/internal/redis/scriptrun"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -80,8 +81,8 @@ type Server struct {
 	cursors      cursorTable
 	fingerprints fingerprintTable
 	replies      replySchedule
-	scripts      *scriptCache
-	scheduler    scriptScheduler
+	scripts      *scriptrun.Cache
+	scheduler    *scriptrun.Scheduler
 	actions      *actionTable
 	// segmentMemory has maxSegmentBytes.
 	segmentMemory  *semaphore.Weighted
@@ -116,7 +117,11 @@ func NewServer(executor Executor, options Options) *Server {
 	s.admission, s.fingerprints = admission.New(admission.Config{}), newFingerprintTable()
 	s.actions, s.segmentMemory = newActionTable(), semaphore.NewWeighted(maxSegmentBytes)
 	s.splitMemory = semaphore.NewWeighted(maxSplitBytes)
-	s.scripts, s.segmentWorkers = newScriptCache(), newWorkerPool()
+	s.scripts, s.segmentWorkers = scriptrun.NewCache(scriptCacheBytes), newWorkerPool()
+	s.scheduler = &scriptrun.Scheduler{
+		Cache: s.scripts, Limits: scriptrun.Limits{LuaTime: min(options.Timeout/2, scriptrun.MaxLuaTime)},
+		CountConflict: func() { s.stats.scriptConflictCount.Add(1) },
+	}
 	options.ResponsePool.AddEvictor(s.evictSlowReaders)
 	return s
 }

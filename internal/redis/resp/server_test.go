@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/quota"
+	"github.com/kiwave/kvgate/internal/redis/resp3"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -150,7 +151,7 @@ func FuzzReader(f *testing.F) {
 		if !slices.Equal(whole, divided) || wholeErr.Error() != dividedErr.Error() {
 			t.Errorf("one read gave %q and %v, single bytes gave %q and %v", whole, wholeErr, divided, dividedErr)
 		}
-		if reply, _ := cutReply(input); reply != nil {
+		if reply, _ := resp3.CutReply(input); reply != nil {
 			appendAsRESP2(nil, reply)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/resp3"
 )
 
 const (
@@ -249,7 +250,7 @@ func (s *session) reply(encoded []byte) {
 }
 
 func (s *session) replyError(format string, arguments ...any) {
-	s.reply(encodeError(format, arguments...))
+	s.reply(resp3.EncodeError(format, arguments...))
 }
 
 func (s *session) fail(err error) {

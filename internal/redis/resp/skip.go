@@ -3,6 +3,8 @@ package resp
 import (
 	"bytes"
 	"fmt"
+
+	"github.com/kiwave/kvgate/internal/redis/resp3"
 )
 
 // keptArgumentCount covers the name of the command in KVGATE.ONCE request_id EXEC.
@@ -19,7 +21,7 @@ type skippedCommand struct {
 }
 
 func (c *skippedCommand) addArgument(argument []byte) {
-	if len(argument) > maxNameBytes {
+	if len(argument) > resp3.MaxNameBytes {
 		argument = nil
 	}
 	if len(c.arguments) < keptArgumentCount {
@@ -61,7 +63,7 @@ func (r *reader) skipArguments() ([][]byte, error) {
 		switch {
 		case lineBytes == 0:
 			return nil, err
-		case length > maxNameBytes:
+		case length > resp3.MaxNameBytes:
 			skipped.addArgument(nil)
 		case len(input) < lineBytes+int(length):
 			return nil, nil

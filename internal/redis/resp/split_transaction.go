@@ -1,9 +1,9 @@
 package resp
 
 import (
-	"math/rand/v2"
-
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/resp3"
+	"github.com/kiwave/kvgate/internal/redis/scriptrun"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -31,7 +31,7 @@ func splitTransactionByPartition(ended *transaction) *splitTransaction {
 		isSinglePartition := true
 		if command == nil {
 			piece.partitionKey, _ = findScriptPartition(arguments)
-			piece.job = &scriptJob{scripts: scripts[:1]}
+			piece.job = &scriptJob{Request: scriptrun.Request{Scripts: scripts[:1]}}
 			scripts = scripts[1:]
 		} else {
 			piece.partitionKey, isSinglePartition = findPartition(command, arguments)
@@ -48,7 +48,7 @@ func splitTransactionByPartition(ended *transaction) *splitTransaction {
 	}
 	for index := range split.whole.parts {
 		if part := &split.whole.parts[index]; part.job != nil {
-			part.job.commands = part.commands
+			part.job.Commands = part.commands
 			part.flags |= wire.RedisWrites
 		}
 		split.whole.isWrite = split.whole.isWrite || split.whole.parts[index].isWrite()
@@ -70,9 +70,9 @@ func (t *splitTransaction) addCommand(command *splitCommand) {
 		part.flags |= piece.flags
 		if piece.job != nil {
 			if part.job == nil {
-				part.job = &scriptJob{isTransaction: true, randomSeed: rand.Uint64()}
+				part.job = &scriptJob{Request: scriptrun.Request{IsTransaction: true}}
 			}
-			part.job.scripts = append(part.job.scripts, piece.job.scripts...)
+			part.job.Scripts = append(part.job.Scripts, piece.job.Scripts...)
 		}
 		partIndexes = append(partIndexes, partIndex)
 	}
@@ -84,7 +84,7 @@ func (t *splitTransaction) addCommand(command *splitCommand) {
 func (t *splitTransaction) mergeReplies(results []partResult) []byte {
 	remainders := make([][]byte, len(results))
 	for index, result := range results {
-		remainders[index] = result.reply[parseToken(result.reply).size:]
+		remainders[index] = result.reply[resp3.ParseToken(result.reply).Size:]
 	}
 	merged := rediscmd.AppendHeader(nil, rediscmd.TypeArray, len(t.commands))
 	for commandIndex, command := range t.commands {
@@ -92,7 +92,7 @@ func (t *splitTransaction) mergeReplies(results []partResult) []byte {
 		for pieceIndex, partIndex := range t.partIndexes[commandIndex] {
 			pieces[pieceIndex] = results[partIndex]
 			if results[partIndex].reply[0] != rediscmd.TypeError {
-				pieces[pieceIndex].reply, remainders[partIndex] = cutReply(remainders[partIndex])
+				pieces[pieceIndex].reply, remainders[partIndex] = resp3.CutReply(remainders[partIndex])
 			}
 		}
 		if len(pieces) == 1 {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/scriptrun"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -16,7 +17,7 @@ var queuedReply = rediscmd.AppendStatus(nil, "QUEUED")
 type transaction struct {
 	partitionKey  []byte
 	commands      []byte
-	scripts       []*loadedScript
+	scripts       []*scriptrun.Script
 	flags         wire.RedisFlags
 	argumentCount int
 	scriptBytes   int
@@ -83,12 +84,12 @@ func (t *transaction) dropCommands() {
 }
 
 // addScript must precede the add of each EVALSHA. script may be nil.
-func (t *transaction) addScript(script *loadedScript) {
+func (t *transaction) addScript(script *scriptrun.Script) {
 	if t.isDoomed {
 		return
 	}
 	if script != nil && !slices.Contains(t.scripts, script) {
-		t.scriptBytes += len(script.source)
+		t.scriptBytes += len(script.Source)
 	}
 	t.scripts = append(t.scripts, script)
 }
@@ -111,7 +112,7 @@ func (s *session) executeTransaction(requestID []byte) {
 	case ended.isSplit:
 		s.runSplitTransaction(ended)
 	case ended.scripts != nil:
-		s.addJob(ended.partitionKey, &scriptJob{commands: ended.commands, scripts: ended.scripts, isTransaction: true, watches: watches, requestID: requestID})
+		s.addJob(ended.partitionKey, requestID, scriptrun.Request{Commands: ended.commands, Scripts: ended.scripts, IsTransaction: true, Watches: watches})
 	case watches != nil:
 		// Only the log can validate a watch, so even a transaction of reads is a write.
 		commit := rediscmd.Commit{

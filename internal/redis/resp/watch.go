@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/resp3"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -67,7 +68,7 @@ func (s *session) fetchStamps(calls []call, conditions []rediscmd.Condition) (fa
 		return nil
 	}))
 	if s.err != nil {
-		return encodeError("ERR the connection is closing: %v", s.err)
+		return resp3.EncodeError("ERR the connection is closing: %v", s.err)
 	}
 	return failure
 }

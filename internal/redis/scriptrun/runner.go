@@ -1,4 +1,4 @@
-package resp
+package scriptrun
 
 import (
 	"bytes"
@@ -11,6 +11,7 @@ import (
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/redis/redisscript"
+	"github.com/kiwave/kvgate/internal/redis/resp3"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -28,7 +29,7 @@ func (e resultError) Error() string { return e.result.GetDetail().GetMessage() }
 //
 // A row from a later fetch than the first can be newer than the clock, so the jobs run again on the cached rows with the time of the last
 // fetch. If the time selects their rows, they must fetch again. Such a run leads by more than the previous one took, and waits for that time.
-func (b *scriptBatch) draftCommit() (commit *rediscmd.Commit, jobCount int, failure *wire.Result) {
+func (b *batch) draftCommit() (commit *rediscmd.Commit, jobCount int, failure *wire.Result) {
 	commit, jobCount, failure = b.runJobs(len(b.jobs))
 	if failure != nil || commit.TimeMs == 0 || commit.TimeMs >= b.observedTimeMs {
 		return commit, jobCount, failure
@@ -44,25 +45,34 @@ func (b *scriptBatch) draftCommit() (commit *rediscmd.Commit, jobCount int, fail
 		commit, jobCount, failure = b.runJobs(maxJobCount)
 		startMs = endMs
 	}
+	b.releaseSlot()
 	if fetchTimeMs := b.reads.GetFetchTimeMs(); failure == nil && commit.TimeMs > fetchTimeMs {
-		time.Sleep(min(time.Duration(commit.TimeMs-fetchTimeMs)*time.Millisecond, time.Until(b.jobs[0].deadline)))
+		time.Sleep(min(time.Duration(commit.TimeMs-fetchTimeMs)*time.Millisecond, time.Until(b.jobs[0].Deadline)))
 	}
 	return commit, jobCount, failure
 }
 
 // runJobs runs the first jobCount jobs on the cached rows. A later job that fails, is slow or is large is left for the next batch.
-func (b *scriptBatch) runJobs(maxJobCount int) (commit *rediscmd.Commit, jobCount int, failure *wire.Result) {
+func (b *batch) runJobs(maxJobCount int) (commit *rediscmd.Commit, jobCount int, failure *wire.Result) {
 	if b.charge.Release(); !b.charge.TryAdd(batchOverheadBytes) || !b.chargeReads(0) {
-		return nil, 0, replyMemoryRefusal
+		return nil, 0, memoryRefusal
+	}
+	if !b.acquireSlot() {
+		return nil, 0, slotRefusal
 	}
 	b.observedTimeMs = 0
-	runner := &scriptRunner{scriptBatch: b, draft: b.reads.StartDraft(), deadline: b.jobs[0].deadline, timeLimit: min(b.jobs[0].shedder.server.options.Timeout/2, time.Second)}
-	runner.draftCharge = quota.Charge{Pool: b.charge.Pool, Peer: b.charge.Peer}
+	runner := &runner{batch: b, draft: b.reads.StartDraft(), deadline: b.jobs[0].Deadline, timeLimit: b.limits.LuaTime, draftCharge: b.newCharge()}
+	if b.limits.RunTime > 0 && time.Until(runner.deadline) > b.limits.RunTime {
+		runner.deadline = time.Now().Add(b.limits.RunTime)
+	}
 	defer runner.draftCharge.Release()
 	replies, err := runner.runJob(b.jobs[0])
 	if commit, jobCount = runner.draft.BuildCommit(), 1; err != nil {
 		if b.reads.DiscardMixedPages() {
 			return nil, 0, mixedPages
+		}
+		if _, isResult := errors.AsType[resultError](err); b.mayDecline() && !isResult {
+			return nil, 0, wire.NewFailure(wire.CodeTooLarge, "%q", err.Error())
 		}
 		return commit, jobCount, convertInterruption(commit, err)
 	}
@@ -71,14 +81,14 @@ func (b *scriptBatch) runJobs(maxJobCount int) (commit *rediscmd.Commit, jobCoun
 		reply, err := runner.runJob(b.jobs[jobCount])
 		extended := runner.draft.BuildCommit()
 		// The first jobs do not need the log if they only read.
-		isFirstWrite := len(commit.Commands) == 0 && len(extended.Commands) > 0 && b.sentCount == 0
+		isFirstWrite := len(commit.Commands) == 0 && len(extended.Commands) > 0 && b.sentCount == 0 && b.requestID == nil
 		if err != nil || isFirstWrite || runner.draft.GetWorkBytes()+len(replies)+len(reply) > maxBatchBytes {
 			break
 		}
 		commit, replies = extended, append(replies, reply...)
 	}
 	if commit.Replies = replies; !b.charge.TryAdd(2 * (len(replies) + len(commit.Commands))) {
-		return nil, 0, replyMemoryRefusal
+		return nil, 0, memoryRefusal
 	}
 	return commit, jobCount, nil
 }
@@ -89,19 +99,19 @@ func convertInterruption(commit *rediscmd.Commit, err error) *wire.Result {
 	prefix := "ERR"
 	switch failed, isResult := errors.AsType[resultError](err); {
 	case errors.Is(err, redisscript.ErrMemoryRefused):
-		return replyMemoryRefusal
+		return memoryRefusal
 	case errors.Is(err, errForeignKey):
 		prefix = "CROSSSLOT"
 	case isResult && failed.result.Code != wire.CodeTooLarge:
 		return failed.result
 	}
-	commit.Commands, commit.Flags, commit.TimeMs, commit.Replies = nil, 0, 0, encodeError("%s the script was not applied: %v", prefix, err)
+	commit.Commands, commit.Flags, commit.TimeMs, commit.Replies = nil, 0, 0, resp3.EncodeError("%s the script was not applied: %v", prefix, err)
 	return nil
 }
 
-// A scriptRunner runs jobs on one draft.
-type scriptRunner struct {
-	*scriptBatch
+// A runner runs jobs on one draft.
+type runner struct {
+	*batch
 	draft *rediscmd.Draft
 	// draftCharge covers the rows that draft has written.
 	draftCharge quota.Charge
@@ -110,9 +120,9 @@ type scriptRunner struct {
 	deadline  time.Time
 }
 
-func (r *scriptRunner) runJob(job *scriptJob) (replies []byte, err error) {
-	commandCount, scripts := 0, job.scripts
-	for arguments := range rediscmd.IterateCommands(job.commands) {
+func (r *runner) runJob(job *Job) (replies []byte, err error) {
+	commandCount, scripts := 0, job.Scripts
+	for arguments := range rediscmd.IterateCommands(job.Commands) {
 		if err := r.checkDeadline(); err != nil {
 			return nil, err
 		}
@@ -130,20 +140,20 @@ func (r *scriptRunner) runJob(job *scriptJob) (replies []byte, err error) {
 			return nil, fmt.Errorf("the replies exceed the limit of %d bytes", rediscmd.MaxWorkBytes)
 		}
 	}
-	if job.isTransaction {
+	if job.IsTransaction {
 		return append(rediscmd.AppendHeader(nil, rediscmd.TypeArray, commandCount), replies...), nil
 	}
 	return replies, nil
 }
 
-func (r *scriptRunner) checkDeadline() error {
+func (r *runner) checkDeadline() error {
 	if time.Now().After(r.deadline) {
-		return resultError{scriptDeadlineRefusal}
+		return resultError{deadlineRefusal}
 	}
 	return nil
 }
 
-func (r *scriptRunner) runCommand(command *rediscmd.Command, arguments [][]byte) ([]byte, error) {
+func (r *runner) runCommand(command *rediscmd.Command, arguments [][]byte) ([]byte, error) {
 	reply, hasObserved, failure := r.draft.RunObservedCommand(command, arguments)
 	if failure != nil {
 		return nil, resultError{failure}
@@ -151,40 +161,41 @@ func (r *scriptRunner) runCommand(command *rediscmd.Command, arguments [][]byte)
 	if hasObserved {
 		r.observedTimeMs = r.reads.GetFetchTimeMs()
 	}
-	if growthBytes := r.draft.GetWriteBytes() - r.draftCharge.Size(); growthBytes > draftChargeStepBytes && !r.draftCharge.TryAdd(growthBytes) || !r.chargeReads(0) {
-		return nil, resultError{replyMemoryRefusal}
+	if growthBytes := r.draft.GetWriteBytes() - r.draftCharge.Size(); growthBytes > draftChargeStepBytes &&
+		!r.tryCharge(&r.draftCharge, growthBytes) || !r.chargeReads(0) {
+		return nil, resultError{memoryRefusal}
 	}
 	return reply, nil
 }
 
-func (r *scriptRunner) runScript(script *loadedScript, arguments [][]byte, randomSeed uint64) ([]byte, error) {
+func (r *runner) runScript(script *Script, arguments [][]byte, randomSeed uint64) ([]byte, error) {
 	if script == nil {
-		return encodeError(messageNoScript), nil
+		return resp3.EncodeError(MessageNoScript), nil
 	}
-	charge := quota.Charge{Pool: r.charge.Pool, Peer: r.charge.Peer}
+	charge := r.newCharge()
 	defer charge.Release()
 	keyCount, _ := rediscmd.ParseInteger(arguments[2])
 	isReadOnly := bytes.HasSuffix(arguments[0], []byte("_ro"))
-	return r.jobs[0].shedder.server.scripts.invokeScript(script, charge.Pool, redisscript.Invocation{
-		Keys: arguments[firstKeyIndex:][:keyCount], Arguments: arguments[firstKeyIndex:][keyCount:], Reserve: charge.TryAdd, TimeLimit: r.timeLimit,
-		RandomSeed: randomSeed,
+	return r.scheduler.Cache.invokeScript(script, charge.Pool, redisscript.Invocation{
+		Keys: arguments[FirstKeyIndex:][:keyCount], Arguments: arguments[FirstKeyIndex:][keyCount:], TimeLimit: r.timeLimit, RandomSeed: randomSeed,
+		Reserve: func(sizeBytes int) bool { return r.tryCharge(&charge, sizeBytes) },
 		Call: func(arguments [][]byte) (func() redisscript.Token, error) {
 			reply, err := r.handleCall(arguments, isReadOnly)
 			return func() redisscript.Token {
-				next := parseToken(reply)
-				reply = reply[next.size:]
-				return redisscript.Token{Type: next.replyType, Content: next.content, ChildCount: next.childCount}
+				next := resp3.ParseToken(reply)
+				reply = reply[next.Size:]
+				return redisscript.Token{Type: next.Type, Content: next.Content, ChildCount: next.ChildCount}
 			}, err
 		},
 	})
 }
 
 // handleCall answers a redis.call. What Redis would run and kvgate cannot is an error, so that the script has no partial effect.
-func (r *scriptRunner) handleCall(arguments [][]byte, isReadOnly bool) ([]byte, error) {
+func (r *runner) handleCall(arguments [][]byte, isReadOnly bool) ([]byte, error) {
 	if err := r.checkDeadline(); err != nil {
 		return nil, err
 	}
-	name := foldName(arguments[0])
+	name := resp3.FoldName(arguments[0])
 	command := rediscmd.FindCommand(name)
 	switch {
 	case string(name) == "time" && len(arguments) == 1:
@@ -192,9 +203,9 @@ func (r *scriptRunner) handleCall(arguments [][]byte, isReadOnly bool) ([]byte, 
 	case command == nil:
 		return nil, fmt.Errorf("command=%.64q is unknown or not supported in scripts", name)
 	case !rediscmd.HasArity(command.Arity, arguments):
-		return encodeError("ERR Wrong number of args calling command from script"), nil
+		return resp3.EncodeError("ERR Wrong number of args calling command from script"), nil
 	case isReadOnly && command.IsWrite():
-		return encodeError("ERR Write commands are not allowed from read-only scripts."), nil
+		return resp3.EncodeError("ERR Write commands are not allowed from read-only scripts."), nil
 	case slices.ContainsFunc(arguments, func(argument []byte) bool { return len(argument) > wire.MaxValueBytes }):
 		return nil, fmt.Errorf("an argument of command=%s exceeds the limit of %d bytes", name, wire.MaxValueBytes)
 	}
@@ -209,7 +220,7 @@ func (r *scriptRunner) handleCall(arguments [][]byte, isReadOnly bool) ([]byte, 
 	return r.runCommand(command, arguments)
 }
 
-func (r *scriptRunner) encodeTime() ([]byte, error) {
+func (r *runner) encodeTime() ([]byte, error) {
 	timeMs := uint64(time.Now().UnixMilli())
 	if len(r.partitionKey) > 0 {
 		var failure *wire.Result
@@ -217,5 +228,5 @@ func (r *scriptRunner) encodeTime() ([]byte, error) {
 			return nil, resultError{failure}
 		}
 	}
-	return encodeAggregate(rediscmd.TypeArray, strconv.FormatUint(timeMs/1000, 10), strconv.FormatUint(timeMs%1000*1000, 10)), nil
+	return resp3.EncodeAggregate(rediscmd.TypeArray, strconv.FormatUint(timeMs/1000, 10), strconv.FormatUint(timeMs%1000*1000, 10)), nil
 }
