@@ -31,6 +31,8 @@ func (r mapRows) Scan(prefix, start []byte, visit func([]byte, Row) bool) {
 func (r mapRows) Put(sortKey []byte, row Row) { r[string(sortKey)] = row }
 func (mapRows) GetEntryVersion() uint32       { return wire.EntryVersion2 }
 func (mapRows) GetListRows() ListRows         { return nil }
+func (mapRows) HasHashHeader([]byte) bool     { return false }
+func (mapRows) SetHashExpiry([]byte, uint64)  { panic("entry version 2 has no hash header") }
 func (r mapRows) Delete(sortKey []byte)       { delete(r, string(sortKey)) }
 
 func (r mapRows) DeletePrefix(prefix []byte) {

@@ -20,6 +20,8 @@ const (
 	minWaitingCount = 128
 	// maxProjectedRounds bounds the rounds of a projected wait. A longer pipeline is a bulk job, which gets its replies in parts.
 	maxProjectedRounds = 64
+	// timeoutGranularity rounds a shortened timeout, because only operations with equal timeouts share a frame.
+	timeoutGranularity = 100 * time.Millisecond
 	// maxThinkTime is the longest time from a reply to the next step of the same action.
 	maxThinkTime = admission.RetryAfter
 	// maxAdmissionAge is the age at which a busy connection draws another rank, so that the same clients are
@@ -181,7 +183,11 @@ func (s *shedder) limitTimeout(timeout time.Duration) time.Duration {
 	if s.deadline.IsZero() {
 		return timeout
 	}
-	return min(timeout, time.Until(s.deadline))
+	remaining := time.Until(s.deadline)
+	if remaining > 2*timeoutGranularity {
+		remaining = remaining.Truncate(timeoutGranularity)
+	}
+	return min(timeout, remaining)
 }
 
 func (s *shedder) executeWithin(timeout time.Duration, operations []*wire.Operation, results []*wire.Result) []*wire.Result {

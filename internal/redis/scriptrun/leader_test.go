@@ -136,7 +136,7 @@ func TestLeaderDeclinesExpensiveScriptAndRunsOthers(t *testing.T) {
 }
 
 func TestFailingScriptDoesNotAffectItsBatch(t *testing.T) {
-	for _, ending := range []string{"while true do end", "redis.call('get', 'other')"} {
+	for _, ending := range []string{"while true do end", "while true do redis.call('time') end", "redis.call('get', 'other')"} {
 		f := newFixture(t, &Scheduler{Cache: NewCache(1 << 20), Limits: Limits{LuaTime: MaxLuaTime}})
 		f.expectResults(f.runScripts(":return count", ":"+ending, ":return count"), ":1", "-", ":2")
 	}
