@@ -104,6 +104,7 @@ linters:
             - github.com/kiwave/kvgate/internal/kv
             - github.com/kiwave/kvgate/internal/quota
             - github.com/kiwave/kvgate/internal/raftlog
+            - github.com/kiwave/kvgate/internal/redis/scriptrun
             - github.com/kiwave/kvgate/internal/seeds
             - github.com/kiwave/kvgate/internal/storage/
             - github.com/kiwave/kvgate/internal/topology

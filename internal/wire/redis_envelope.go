@@ -1,6 +1,9 @@
 package wire
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 // An envelope is a first command of an OpRedisWrite that says what to do with the rest of its program. Gateways pass it on
 // like any command, and a storage node that does not know it rejects the program as invalid.
@@ -38,7 +41,7 @@ func (x *Operation) CutRedisEnvelope(name string) (arguments [][]byte, inner *Op
 	if arguments == nil {
 		return nil, nil
 	}
-	program := append(x.Value[:RedisProgramHeaderBytes:RedisProgramHeaderBytes], commands...)
+	program := slices.Concat(x.Value[:RedisProgramHeaderBytes], commands)
 	return arguments[1:], &Operation{Type: x.Type, PartitionKey: x.PartitionKey, RequestId: x.RequestId, Value: program}
 }
 
