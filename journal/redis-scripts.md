@@ -30,6 +30,41 @@ several records per program, and was not built.
 A conflict returns the current rows. The loser thus skips a fetch that the winner needs, which lets it overtake. A random backoff was rejected
 without a measurement: it makes the loser later still.
 
+## Many sidecars on one key
+
+Each application pod has a sidecar, so a global rate limiter has as many optimistic writers as pods. With 32 sidecars at 400 scripts/s, up to 4% failed and p99 was 1.6 s.
+
+| Option | Why not |
+| --- | --- |
+| Run scripts in the state machine | Lua, with its floating point, would become part of the log's format, and a slow script would stall every replica |
+| The leader gives sidecars turns, by holding back fetches | Needs no new protocol, but each turn is a fetch and a commit through a gateway, 2 to 3 ms, so one key is saturated at about 400 scripts/s |
+| The leader runs each script and commits it alone | One commit per script, about 500/s |
+| The leader chains one conditional program per script, each on the predicted result of the last | Needs no new rule, but validates and runs the shared rows once per script |
+| **The leader runs the sidecar's batches, and the commit records each request ID** | Chosen |
+
+Only the last was built. The same package now serves both places. The leader takes only cheap scripts, so a tenant's heavy ones still use that tenant's own CPUs, and a cluster in
+the middle of an upgrade is just a leader that declines. The call is an envelope inside an ordinary Redis write, which gateways of the previous release pass on.
+
+A decline proves nothing about a hedge or a retry of the same call, so the sidecar continues under the same request ID. For the same reason a leader commits a record even
+for a script that wrote nothing: a retry of "delete the lock if it is mine" would otherwise answer 0 after its first attempt had answered 1. Scripts that name no write command avoid that cost by
+staying in the sidecar.
+
+`INCR` and a first `PEXPIRE`, in an open loop over 32 sidecars. All processes shared 4 cores; three alternating runs of 4 s:
+
+| Scripts/s | Keys | Build | p50, ms | p99, ms | Errors |
+| --- | --- | --- | --- | --- | --- |
+| 400 | Distinct | On the leader | 2.1, 2.0, 3.0 | 3.7, 3.3, 8.6 | 0, 0, 0 |
+| 400 | Distinct | beb1449a | 3.0, 2.2, 2.2 | 10.1, 3.7, 8.0 | 0, 0, 0 |
+| 400 | One | On the leader | 1.8, 1.8, 3.0 | 10.4, 3.8, 7.3 | 0, 0, 0 |
+| 400 | One | beb1449a | 4.9, 2.9, 2.5 | 258.7, 160.1, 20.7 | 3, 1, 0 |
+| 2,000 | Distinct | On the leader | 2.6, 3.1, 6.1 | 10.5, 11.8, 36.1 | 0, 0, 0 |
+| 2,000 | Distinct | beb1449a | 7.5, 6.0, 10.4 | 27.5, 24.5, 37.2 | 0, 0, 0 |
+| 2,000 | One | On the leader | 2.0, 2.1, 3.9 | 5.2, 6.5, 8.4 | 0, 0, 0 |
+| 2,000 | One | beb1449a | 434.2, 382.2, 502.3 | 1909.4, 1726.3, 1918.6 | 455, 216, 496 |
+
+The report's 400 scripts/s hurt less on this machine than where it was found. A rolling upgrade from beb1449a under 200 scripts/s on one key, sidecars first and gateways last, had no error, and
+returned each of 5,137 counts once.
+
 ## WATCH
 
 Versions miss a key that is created and deleted. The leader's removal counters are not replicated. A replicated counter per shard would abort on any
