@@ -34,7 +34,7 @@ without a measurement: it makes the loser later still.
 
 Versions miss a key that is created and deleted. The leader's removal counters are not replicated. A replicated counter per shard would abort on any
 delete, and a tombstone per key would cost every delete a write. A bounded list of watches in the shard's state costs nothing while it is empty,
-at the price of `WATCH` being a write.
+at the price of `WATCH` being a write. Its bounds aborted transactions that nobody had disturbed, so [rows replaced it](bugs/watch-aborts-without-write.md).
 
 ## Lua
 

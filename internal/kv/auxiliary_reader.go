@@ -40,7 +40,7 @@ type auxiliaryReader struct {
 	committed    layout.Row
 
 	iterator         *pebble.Iterator
-	headerKey, value []byte
+	keyBuffer, value []byte
 	buffers          cache.Buffers
 }
 
@@ -110,10 +110,10 @@ func (r *auxiliaryReader) findFinalExpiry(rowKey []byte, stored layout.Row) uint
 }
 
 func (r *auxiliaryReader) findHashHeader(partitionPrefix, sortKey []byte) (header hashHeader, isField, isPending bool) {
-	if r.headerKey, isField = appendHashHeaderKey(r.headerKey[:0], partitionPrefix, sortKey); !isField {
+	if r.keyBuffer, isField = appendHashHeaderKey(r.keyBuffer[:0], partitionPrefix, sortKey); !isField {
 		return hashHeader{}, false, false
 	}
-	row, isPending := r.getRow(r.headerKey)
+	row, isPending := r.getRow(r.keyBuffer)
 	return hashHeader(row), true, isPending
 }
 

@@ -14,6 +14,7 @@ type auxiliaryKind byte
 
 const (
 	auxiliaryHashHeader auxiliaryKind = iota
+	auxiliaryWatch
 )
 
 const namespaceOffset = 1 + layout.PositionBytes

@@ -109,6 +109,7 @@ func (b *Batch) applySingleMutation(target partition, operation *wire.Operation)
 	case !b.meter.ChargeWrite(len(key)):
 		return b.newWorkLimitResult(), nil
 	}
+	b.endWatchRow(key)
 	b.view.pendingRows.deletePrefix(key)
 	// A non-empty prefix could match the elements of a list without its header.
 	if len(operation.SortKey) == 0 && wire.RuleLists.IsActive(b.state.EntryVersion) {
@@ -146,6 +147,7 @@ func (b *Batch) applyRowMutation(key []byte, operation *wire.Operation) (*wire.R
 	switch operation.Type {
 	case wire.OpDelete:
 		if previous.Version != 0 {
+			b.endWatchRow(key)
 			b.view.pendingRows.setRow(key, layout.Row{})
 		}
 		return &wire.Result{Version: previous.Version}, nil

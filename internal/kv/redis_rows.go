@@ -247,6 +247,7 @@ func (r *redisRows) setRow(target partition, sortKey []byte, stored layout.Row) 
 
 func (r *redisRows) deleteRow(target partition, sortKey []byte) {
 	if key := r.chargeRowKey(target, sortKey); key != nil {
+		r.step.batch.endWatchRow(key)
 		r.view.pendingRows.setRow(key, layout.Row{})
 	}
 }

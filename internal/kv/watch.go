@@ -1,49 +1,43 @@
 package kv
 
 import (
-	"slices"
-
-	"github.com/cespare/xxhash/v2"
+	"bytes"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/kv/layout"
+	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// A watch ends with the first write of a row of its Redis key. Ending one early only aborts a transaction.
-const (
-	maxWatchCount   = 256
-	watchLifetimeMs = 60_000
-)
-
-// hashWatchedPrefix ignores wire.ListNamespaceBit, so that a watch covers the rows of a list too.
-func hashWatchedPrefix(rowKeyPrefix []byte) uint64 {
-	namespaceID := layout.GetNamespaceID(rowKeyPrefix) &^ wire.ListNamespaceBit
-	return mixFingerprint(xxhash.Sum64(rowKeyPrefix[1+layout.PositionBytes+layout.NamespaceBytes:]), uint64(namespaceID))
-}
+// A watch is an auxiliary row whose version is its token. All clients that watch a Redis key share it, and the first write of
+// one of the key's rows deletes it. See journal/bugs/watch-aborts-without-write.md.
+const watchLifetimeMs = uint64(rediscmd.WatchLifetime / time.Millisecond)
 
 // GetWatchToken implements the watches of package rediscmd. A read outside the log finds none,
 // because its rows may be newer than its state.
 func (r *redisRows) GetWatchToken(prefix []byte, startsWatch bool) (token uint64) {
-	if r.step.batch == nil {
+	b := r.step.batch
+	if b == nil {
 		return 0
 	}
-	state, rowKeyPrefix := r.step.batch.state, r.target.encodeRowKey(prefix)
-	prefixHash := hashWatchedPrefix(rowKeyPrefix)
-	if index := slices.IndexFunc(state.Watches, func(watch *wire.Watch) bool { return watch.PrefixHash == prefixHash }); index >= 0 {
-		token = state.Watches[index].Token
+	rowKeyPrefix, key := r.target.encodeRowKey(prefix), r.target.encodeAuxiliaryKey(prefix, auxiliaryWatch)
+	if token = b.findListedWatch(rowKeyPrefix); token == 0 && b.mayHaveWatchRows(key) {
+		token = b.findWatchRow(key)
 	}
 	if !startsWatch {
 		return token
 	}
 	if token == 0 {
-		state.LastVersion++
-		token = state.LastVersion
+		b.state.LastVersion++
+		token = b.state.LastVersion
 	}
-	r.step.batch.endWatches(func(watch *wire.Watch) bool { return watch.PrefixHash == prefixHash })
-	kept := state.Watches[max(len(state.Watches)+1-maxWatchCount, 0):]
-	state.Watches = append(slices.Clip(kept), &wire.Watch{
-		PrefixHash: prefixHash, PrefixBytes: uint32(len(rowKeyPrefix)), Token: token, ExpiresAtMs: state.TimeMs + watchLifetimeMs,
-	})
+	if !wire.RuleWatchRows.IsActive(b.state.EntryVersion) {
+		b.addListedWatch(rowKeyPrefix, token)
+	} else if r.meter.ChargeWrite(len(key)) {
+		b.state.WatchNamespaces |= getNamespaceBit(r.target.namespaceID)
+		b.state.WatchEndMs = b.state.TimeMs + watchLifetimeMs
+		b.view.pendingRows.setRow(key, layout.Row{Version: token, ExpiresAtMs: b.state.WatchEndMs})
+	}
 	return token
 }
 
@@ -54,30 +48,47 @@ func (r *redisRows) EndWatch(sortKey []byte) {
 	}
 }
 
-// endWatches copies the list, which published states share.
-func (b *Batch) endWatches(isEnded func(*wire.Watch) bool) {
-	if slices.ContainsFunc(b.state.Watches, isEnded) {
-		b.state.Watches = slices.DeleteFunc(slices.Clone(b.state.Watches), isEnded)
+func (b *Batch) mayHaveWatchRows(rowKey []byte) bool {
+	return b.state.WatchNamespaces&getNamespaceBit(layout.GetNamespaceID(rowKey)) != 0
+}
+
+// findWatchRow returns the token of the live watch at key, or 0.
+func (b *Batch) findWatchRow(key []byte) (token uint64) {
+	if watch, _ := b.view.auxiliary.getRow(key); watch.IsLive(b.state.TimeMs) {
+		return watch.Version
 	}
+	return 0
 }
 
 // endWatchesOfRow must be called for each row that is created or changed.
 func (b *Batch) endWatchesOfRow(rowKey []byte) {
-	var hashedBytes uint32
-	var prefixHash uint64
-	b.endWatches(func(watch *wire.Watch) bool {
-		if int(watch.PrefixBytes) > len(rowKey) {
-			return false
-		}
-		if watch.PrefixBytes != hashedBytes {
-			hashedBytes, prefixHash = watch.PrefixBytes, hashWatchedPrefix(rowKey[:watch.PrefixBytes])
-		}
-		return watch.PrefixHash == prefixHash
-	})
+	b.endListedWatchesOfRow(rowKey)
+	b.endWatchRow(rowKey)
+}
+
+// endWatchRow must also be called for each row or prefix that is deleted, unless that leaves its Redis key without rows.
+// A stamp counts only the first rows of a key.
+func (b *Batch) endWatchRow(rowKey []byte) {
+	if !b.mayHaveWatchRows(rowKey) {
+		return
+	}
+	partitionPrefix, sortKey := layout.SplitRowKey(rowKey)
+	prefixBytes, found := findRedisPrefix(partitionPrefix, sortKey)
+	if !found {
+		return
+	}
+	reader := b.view.auxiliary
+	reader.keyBuffer = appendAuxiliaryKey(reader.keyBuffer[:0], partitionPrefix, sortKey[:prefixBytes], auxiliaryWatch)
+	if b.findWatchRow(reader.keyBuffer) != 0 {
+		b.view.pendingRows.setRow(bytes.Clone(reader.keyBuffer), layout.Row{})
+	}
 }
 
 func (b *Batch) endExpiredWatches() {
 	for len(b.state.Watches) > 0 && b.state.Watches[0].ExpiresAtMs <= b.state.TimeMs {
 		b.state.Watches = b.state.Watches[1:]
+	}
+	if b.state.WatchEndMs <= b.state.TimeMs {
+		b.state.WatchNamespaces = 0
 	}
 }

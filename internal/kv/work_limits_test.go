@@ -125,7 +125,7 @@ func newLongPush(flags wire.RedisFlags, elementCounts ...int) *wire.Operation {
 
 func TestProgramPastWorkLimitIsUndone(t *testing.T) {
 	f := newLargeRowFixture(t, wire.MaxEntryVersion)
-	f.apply(newRawProgram(longKey, wire.RedisWrites, encodeCommands([]string{rediscmd.WatchCommand, longKey})))
+	watch := f.watchKey(longKey)
 	before := f.shard.State()
 	requireCode(t, f.apply(newLongPush(wire.RedisTransaction, 1, 65_000))[0], wire.CodeTooLarge)
 	conditional := &rediscmd.Commit{Commands: newLongPush(0, 1, 65_000).Value[wire.RedisProgramHeaderBytes:], Flags: allWriteFlags}
@@ -133,7 +133,7 @@ func TestProgramPastWorkLimitIsUndone(t *testing.T) {
 	if replies := string(f.apply(newLongPush(0, 65_000, 1))[0].Value); !strings.HasPrefix(replies, "-ERR the rows to load and write exceed") || strings.Count(replies, "\n") != 1 {
 		t.Fatalf("replies=%q, expected only the first command's error", replies)
 	}
-	if after := f.shard.State(); after.LastVersion != before.LastVersion || len(after.Watches) != 1 {
+	if after := f.shard.State(); after.LastVersion != before.LastVersion || !f.isUnchanged(longKey, watch) {
 		t.Fatalf("state=%v, expected the last version and the watch of %v", after, before)
 	}
 	// A sequence keeps the commands before the one that passes the limit.

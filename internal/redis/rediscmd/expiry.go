@@ -40,7 +40,7 @@ func (m *Machine) parseExpiry(commandName, text []byte, format timeFormat, minim
 	return baseMs + value*format.unitMs, true
 }
 
-// maxComparedFields bounds the fields whose own expiry times decide that of their hash, from wire.RuleHashHeader on.
+// maxComparedFields bounds the fields whose own expiry times a command considers, from wire.EntryVersion5 on.
 const maxComparedFields = MaxWorkBytes / RowWorkBytes / 2
 
 // usesHashHeaders is true for a Draft, because its replies are the same under either rule.

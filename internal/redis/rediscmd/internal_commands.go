@@ -2,6 +2,7 @@ package rediscmd
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -20,6 +21,10 @@ const (
 	headerCommand  = "kvgate.header"
 	elementCommand = "kvgate.element"
 )
+
+// WatchLifetime is how long a watch lasts after the latest WatchCommand of its key, from wire.RuleWatchRows on. That command's
+// request record lasts as long.
+const WatchLifetime = 24 * time.Hour
 
 func newInternalCommands() []Command {
 	created := newCommands(wire.EntryVersion3, []definition{
@@ -48,7 +53,8 @@ type watchedRows interface {
 }
 
 // newStamp returns a command that replies with the key's watch token and row count. While the token is the same, rows can
-// only be deleted or expire, and either lowers the count.
+// only be deleted or expire, and either lowers the count. From wire.RuleWatchRows on, the count stops at maxComparedFields, and
+// the deletion of a single row changes the token.
 func newStamp(startsWatch bool) func(*Machine, [][]byte) {
 	return func(m *Machine, _ [][]byte) {
 		rows, isWatchable := m.rows.(watchedRows)
@@ -57,13 +63,14 @@ func newStamp(startsWatch bool) func(*Machine, [][]byte) {
 			return
 		}
 		rowCount, isWithinLimit := uint64(0), true
+		isBounded := wire.RuleWatchRows.IsActive(m.rows.GetEntryVersion())
 		if _, isList := m.getListHeader(); isList {
 			rowCount++
 		}
 		m.scanKey(func([]byte, Row) bool {
 			rowCount++
 			isWithinLimit = m.chargeRow(0)
-			return isWithinLimit
+			return isWithinLimit && (rowCount < maxComparedFields || !isBounded)
 		})
 		if isWithinLimit {
 			m.replyBulk(binary.AppendUvarint(binary.AppendUvarint(nil, rows.GetWatchToken(m.getSortKey(nil), startsWatch)), rowCount))

@@ -300,6 +300,7 @@ func (s *session) finish(cause error) {
 		s.refuseRestOfPipeline()
 	}
 	s.endTransaction()
+	s.watched.clearWatches()
 	s.pipeline.unresolved.memory.releaseAll()
 	s.input.release()
 	s.reader.charge.Release()

@@ -142,7 +142,7 @@ func (s *session) endTransaction() *transaction {
 	ended := s.transaction
 	if ended != nil || s.refusedStates&stateMulti != 0 {
 		s.refusedStates &^= stateMulti | stateWatch
-		s.watched = watchSet{}
+		s.watched.clearWatches()
 	}
 	if s.transaction = nil; ended != nil {
 		ended.charge.Release()

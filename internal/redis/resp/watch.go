@@ -16,8 +16,16 @@ var abortedReply = []byte(rediscmd.NullArray)
 type watchSet struct {
 	partitionKey []byte
 	conditions   []rediscmd.Condition
+	renewals     []*watchRenewal
 	// isIncomplete is set if a WATCH was refused. A later one does not make up for that.
 	isIncomplete bool
+}
+
+func (w *watchSet) clearWatches() {
+	for _, renewal := range w.renewals {
+		renewal.stop()
+	}
+	*w = watchSet{}
 }
 
 func (s *session) runWatch(arguments [][]byte) {
@@ -49,6 +57,9 @@ func (s *session) runWatch(arguments [][]byte) {
 		return
 	}
 	s.watched.partitionKey, s.watched.conditions = bytes.Clone(partitionKey), conditions
+	for _, started := range calls {
+		s.watched.renewals = append(s.watched.renewals, startWatchRenewal(s.server, s.watched.partitionKey, started.commands))
+	}
 	if s.watched.isIncomplete {
 		s.reply(okReply)
 	} else {
@@ -73,7 +84,7 @@ func (s *session) fetchStamps(calls []call, conditions []rediscmd.Condition) (fa
 }
 
 func (s *session) runUnwatch([][]byte) {
-	s.watched = watchSet{}
+	s.watched.clearWatches()
 	s.confirmState(stateWatch)
 }
 
