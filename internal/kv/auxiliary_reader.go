@@ -39,8 +39,10 @@ type auxiliaryReader struct {
 	committedKey []byte
 	committed    layout.Row
 
+	// In a Batch, iterator is valid while the counter of the shard's write buffer equals drainCount.
 	iterator         *pebble.Iterator
-	keyBuffer, value []byte
+	drainCount       uint64
+	headerKey, value []byte
 	buffers          cache.Buffers
 }
 
@@ -110,10 +112,10 @@ func (r *auxiliaryReader) findFinalExpiry(rowKey []byte, stored layout.Row) uint
 }
 
 func (r *auxiliaryReader) findHashHeader(partitionPrefix, sortKey []byte) (header hashHeader, isField, isPending bool) {
-	if r.keyBuffer, isField = appendHashHeaderKey(r.keyBuffer[:0], partitionPrefix, sortKey); !isField {
+	if r.headerKey, isField = appendHashHeaderKey(r.headerKey[:0], partitionPrefix, sortKey); !isField {
 		return hashHeader{}, false, false
 	}
-	row, isPending := r.getRow(r.keyBuffer)
+	row, isPending := r.getRow(r.headerKey)
 	return hashHeader(row), true, isPending
 }
 
@@ -179,17 +181,33 @@ func (r *auxiliaryReader) readLatestValue(key []byte) (found bool, err error) {
 	if r.value, found = r.shard.buffer.AppendValue(r.value[:0], getBufferGroup(key), key); found {
 		return len(r.value) > 0, nil
 	}
-	r.value, found, err = appendStoredValue(r.value[:0], r.view.db, key)
-	return found, err
+	if drainCount := r.shard.buffer.CountDrains(); r.iterator == nil || drainCount != r.drainCount {
+		if err := r.closeIterator(nil); err != nil {
+			return false, err
+		}
+		r.drainCount = drainCount
+		if r.iterator, err = r.view.db.NewIter(newAuxiliaryOptions()); err != nil {
+			return false, err
+		}
+	}
+	return r.seekValue(key)
+}
+
+// newAuxiliaryOptions spares an absent row the read of a block, which pebble.DB.Get does not in the last level.
+func newAuxiliaryOptions() *pebble.IterOptions {
+	return &pebble.IterOptions{UseL6Filters: true}
 }
 
 func (r *auxiliaryReader) readIteratorValue(key []byte) (found bool, err error) {
 	if r.iterator == nil {
-		options := pebble.CloneOptions{IterOptions: &pebble.IterOptions{UseL6Filters: true}}
-		if r.iterator, err = r.view.cursor.iterator.Clone(options); err != nil {
+		if r.iterator, err = r.view.cursor.iterator.Clone(pebble.CloneOptions{IterOptions: newAuxiliaryOptions()}); err != nil {
 			return false, err
 		}
 	}
+	return r.seekValue(key)
+}
+
+func (r *auxiliaryReader) seekValue(key []byte) (found bool, err error) {
 	if !r.iterator.SeekPrefixGE(key) {
 		return false, r.iterator.Error()
 	}
@@ -209,15 +227,4 @@ func (r *auxiliaryReader) closeIterator(cause error) error {
 		r.iterator = nil
 	}
 	return cause
-}
-
-func appendStoredValue(buffer []byte, reader pebble.Reader, key []byte) (extended []byte, found bool, err error) {
-	encoded, closer, err := reader.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return buffer, false, nil
-	} else if err != nil {
-		return buffer, false, err
-	}
-	defer closer.Close()
-	return append(buffer, encoded...), true, nil
 }

@@ -18,6 +18,7 @@ type batchMemory struct {
 	records     recordSet
 	cacheUpdate cache.Update
 	auxiliary   auxiliaryReader
+	watchKey    []byte
 	rowHeader   [layout.MaxStoredHeaderBytes]byte
 }
 

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -57,18 +58,21 @@ func (f *deadRowFilter) resolveRow(key []byte, stored layout.Row) (layout.Row, e
 	return hashHeader(f.header).resolveField(stored), nil
 }
 
-func (f *deadRowFilter) loadHeader(key []byte) (err error) {
+func (f *deadRowFilter) loadHeader(key []byte) error {
 	if bytes.Equal(key, f.headerKey) {
 		return nil
 	}
 	f.header = layout.Row{}
 	f.headerKey = f.headerKey[:0]
-	var found bool
-	if f.headerValue, found, err = appendStoredValue(f.headerValue[:0], f.reader, key); found {
+	encoded, closer, err := f.reader.Get(key)
+	if err == nil {
+		defer closer.Close()
+		f.headerValue = append(f.headerValue[:0], encoded...)
 		f.header, err = decodeStoredRow(key, f.headerValue)
 	}
-	if err == nil {
-		f.headerKey = append(f.headerKey, key...)
+	if err != nil && !errors.Is(err, pebble.ErrNotFound) {
+		return err
 	}
-	return err
+	f.headerKey = append(f.headerKey, key...)
+	return nil
 }

@@ -52,9 +52,12 @@ func (b *Batch) mayHaveWatchRows(rowKey []byte) bool {
 	return b.state.WatchNamespaces&getNamespaceBit(layout.GetNamespaceID(rowKey)) != 0
 }
 
-// findWatchRow returns the token of the live watch at key, or 0.
+// findWatchRow returns the token of the live watch at key, or 0. No scan is open, so it can share the batch's iterator.
 func (b *Batch) findWatchRow(key []byte) (token uint64) {
-	if watch, _ := b.view.auxiliary.getRow(key); watch.IsLive(b.state.TimeMs) {
+	watch, err := b.getRow(key)
+	if err != nil {
+		b.view.auxiliary.err = err
+	} else if watch.IsLive(b.state.TimeMs) {
 		return watch.Version
 	}
 	return 0
@@ -77,10 +80,9 @@ func (b *Batch) endWatchRow(rowKey []byte) {
 	if !found {
 		return
 	}
-	reader := b.view.auxiliary
-	reader.keyBuffer = appendAuxiliaryKey(reader.keyBuffer[:0], partitionPrefix, sortKey[:prefixBytes], auxiliaryWatch)
-	if b.findWatchRow(reader.keyBuffer) != 0 {
-		b.view.pendingRows.setRow(bytes.Clone(reader.keyBuffer), layout.Row{})
+	b.memory.watchKey = appendAuxiliaryKey(b.memory.watchKey[:0], partitionPrefix, sortKey[:prefixBytes], auxiliaryWatch)
+	if b.findWatchRow(b.memory.watchKey) != 0 {
+		b.view.pendingRows.setRow(bytes.Clone(b.memory.watchKey), layout.Row{})
 	}
 }
 

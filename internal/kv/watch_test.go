@@ -110,11 +110,12 @@ func TestWatchOutlastsUpgradeAndLeavesNothing(t *testing.T) {
 func BenchmarkPutNextToWatch(b *testing.B) {
 	for _, watchCount := range []int{0, 256} {
 		b.Run(fmt.Sprint("watches=", watchCount), func(b *testing.B) {
-			f := newWatchFixture(b)
+			f := newBenchmarkFixture(b, 256<<20)
+			command := f.newCommand(generateOperations(watchCount, func(index int) *wire.Operation { return newWatch(fmt.Sprint(index)) })...)
+			command.EntryVersion = wire.RuleWatchRows.GetEntryVersion()
+			_, err := f.commitCommand(command)
+			requireNoError(b, err)
 			for index := 0; b.Loop(); index++ {
-				if index == 0 {
-					f.apply(generateOperations(watchCount, func(index int) *wire.Operation { return newWatch(fmt.Sprint(index)) })...)
-				}
 				f.apply(newPut(formatSortKey(index), "", "value"))
 			}
 		})

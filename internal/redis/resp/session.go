@@ -117,6 +117,7 @@ func (s *session) resetSettings() {
 	s.updateClientTimeout()
 	s.setAuthenticated(s.server.options.CheckPassword == nil)
 	s.endTransaction()
+	s.watched.clearWatches()
 	s.refusedStates, s.settings.ordersByPartition = 0, s.server.options.OrdersByPartition
 	s.enterScope(actionScope{}, s.settings.ordersByPartition)
 }
