@@ -195,14 +195,14 @@ func TestWatchNoticesEveryChange(t *testing.T) {
 	client.exchange("watch k;del k;multi;set k new;kvgate.once id exec;exists k", "+OK", ":1", "+OK", "+QUEUED", "*1", "+OK", ":0")
 }
 
-func TestEvictedWatchAbortsItsTransaction(t *testing.T) {
+func TestWatchesOfOtherClientsAbortNoTransaction(t *testing.T) {
 	f := newFixture(t, Options{})
 	client, other := f.dial(), f.dial()
 	client.exchange("watch k", "+OK")
 	for index := range 256 {
 		other.exchange(fmt.Sprintf("watch k%d;unwatch", index), "+OK", "+OK")
 	}
-	client.exchange("multi;incr k;exec", "+OK", "+QUEUED", "*-1")
+	client.exchange("multi;incr k;exec", "+OK", "+QUEUED", "*1", ":1")
 }
 
 func TestFailingScriptDoesNotAffectItsBatch(t *testing.T) {
