@@ -364,6 +364,58 @@ func (OperationType) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_data_proto_rawDescGZIP(), []int{2}
 }
 
+// RefusalCause classifies a refusal, so that no code depends on the text of a message.
+type RefusalCause int32
+
+const (
+	RefusalCause_REFUSAL_CAUSE_UNSPECIFIED RefusalCause = 0
+	// Earlier writes have used up the work limit of the log entry. Another entry can apply this write.
+	RefusalCause_REFUSAL_CAUSE_ENTRY_WORK_LIMIT RefusalCause = 1
+	// The shard can apply the operation only after an upgrade.
+	RefusalCause_REFUSAL_CAUSE_ENTRY_VERSION RefusalCause = 2
+)
+
+// Enum value maps for RefusalCause.
+var (
+	RefusalCause_name = map[int32]string{
+		0: "REFUSAL_CAUSE_UNSPECIFIED",
+		1: "REFUSAL_CAUSE_ENTRY_WORK_LIMIT",
+		2: "REFUSAL_CAUSE_ENTRY_VERSION",
+	}
+	RefusalCause_value = map[string]int32{
+		"REFUSAL_CAUSE_UNSPECIFIED":      0,
+		"REFUSAL_CAUSE_ENTRY_WORK_LIMIT": 1,
+		"REFUSAL_CAUSE_ENTRY_VERSION":    2,
+	}
+)
+
+func (x RefusalCause) Enum() *RefusalCause {
+	p := new(RefusalCause)
+	*p = x
+	return p
+}
+
+func (x RefusalCause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RefusalCause) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_data_proto_enumTypes[3].Descriptor()
+}
+
+func (RefusalCause) Type() protoreflect.EnumType {
+	return &file_internal_wire_data_proto_enumTypes[3]
+}
+
+func (x RefusalCause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RefusalCause.Descriptor instead.
+func (RefusalCause) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{3}
+}
+
 type Operation struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Type         OperationType          `protobuf:"varint,1,opt,name=type,proto3,enum=kvgate.v1.OperationType" json:"type,omitempty"`
@@ -796,7 +848,9 @@ type ResultDetail struct {
 	// Failed atomic batch, from entry version 3: the index of the operation that failed.
 	FailedIndex *uint32 `protobuf:"varint,21,opt,name=failed_index,json=failedIndex,proto3,oneof" json:"failed_index,omitempty"`
 	// From a gateway, with CODE_UNAVAILABLE: how long the shard has served nothing since an operation failed.
-	OutageMs      uint64 `protobuf:"varint,40,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
+	OutageMs uint64 `protobuf:"varint,40,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
+	// Refusals that a receiver handles differently from others with the same code.
+	RefusalCause  RefusalCause `protobuf:"varint,8,opt,name=refusal_cause,json=refusalCause,proto3,enum=kvgate.v1.RefusalCause" json:"refusal_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +960,13 @@ func (x *ResultDetail) GetOutageMs() uint64 {
 		return x.OutageMs
 	}
 	return 0
+}
+
+func (x *ResultDetail) GetRefusalCause() RefusalCause {
+	if x != nil {
+		return x.RefusalCause
+	}
+	return RefusalCause_REFUSAL_CAUSE_UNSPECIFIED
 }
 
 type Item struct {
@@ -2164,7 +2225,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12/\n" +
 	"\x06detail\x18\x04 \x01(\v2\x17.kvgate.v1.ResultDetailR\x06detail\x12\"\n" +
 	"\rexpires_at_ms\x18\x05 \x01(\x04R\vexpiresAtMs\x12+\n" +
-	"\x11value_fingerprint\x18\x06 \x01(\x04R\x10valueFingerprint\"\xe1\x03\n" +
+	"\x11value_fingerprint\x18\x06 \x01(\x04R\x10valueFingerprint\"\x9f\x04\n" +
 	"\fResultDetail\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12.\n" +
@@ -2176,7 +2237,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x0erequired_bytes\x18\x1e \x01(\rR\rrequiredBytes\x12\"\n" +
 	"\rshard_time_ms\x18\x14 \x01(\x04R\vshardTimeMs\x12&\n" +
 	"\ffailed_index\x18\x15 \x01(\rH\x01R\vfailedIndex\x88\x01\x01\x12\x1b\n" +
-	"\toutage_ms\x18( \x01(\x04R\boutageMsB\x0f\n" +
+	"\toutage_ms\x18( \x01(\x04R\boutageMs\x12<\n" +
+	"\rrefusal_cause\x18\b \x01(\x0e2\x17.kvgate.v1.RefusalCauseR\frefusalCauseB\x0f\n" +
 	"\r_resume_afterB\x0f\n" +
 	"\r_failed_index\"u\n" +
 	"\x04Item\x12\x19\n" +
@@ -2360,7 +2422,11 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x1aOPERATION_TYPE_REDIS_WRITE\x10\v\x12\x1c\n" +
 	"\x18OPERATION_TYPE_LIST_KEYS\x10\f\x12\x1a\n" +
 	"\x16OPERATION_TYPE_SET_TTL\x10\r\x12\x1a\n" +
-	"\x16OPERATION_TYPE_RESTORE\x10dB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
+	"\x16OPERATION_TYPE_RESTORE\x10d*r\n" +
+	"\fRefusalCause\x12\x1d\n" +
+	"\x19REFUSAL_CAUSE_UNSPECIFIED\x10\x00\x12\"\n" +
+	"\x1eREFUSAL_CAUSE_ENTRY_WORK_LIMIT\x10\x01\x12\x1f\n" +
+	"\x1bREFUSAL_CAUSE_ENTRY_VERSION\x10\x02B(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_data_proto_rawDescOnce sync.Once
@@ -2374,58 +2440,60 @@ func file_internal_wire_data_proto_rawDescGZIP() []byte {
 	return file_internal_wire_data_proto_rawDescData
 }
 
-var file_internal_wire_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_wire_data_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_internal_wire_data_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_data_proto_goTypes = []any{
 	(Method)(0),                  // 0: kvgate.v1.Method
 	(Code)(0),                    // 1: kvgate.v1.Code
 	(OperationType)(0),           // 2: kvgate.v1.OperationType
-	(*Operation)(nil),            // 3: kvgate.v1.Operation
-	(*OperationOptions)(nil),     // 4: kvgate.v1.OperationOptions
-	(*HashRange)(nil),            // 5: kvgate.v1.HashRange
-	(*Result)(nil),               // 6: kvgate.v1.Result
-	(*ResultDetail)(nil),         // 7: kvgate.v1.ResultDetail
-	(*Item)(nil),                 // 8: kvgate.v1.Item
-	(*RequestOutcome)(nil),       // 9: kvgate.v1.RequestOutcome
-	(*Request)(nil),              // 10: kvgate.v1.Request
-	(*ReadQuery)(nil),            // 11: kvgate.v1.ReadQuery
-	(*ReadEvidence)(nil),         // 12: kvgate.v1.ReadEvidence
-	(*Response)(nil),             // 13: kvgate.v1.Response
-	(*Load)(nil),                 // 14: kvgate.v1.Load
-	(*ShedReport)(nil),           // 15: kvgate.v1.ShedReport
-	(*ConcurrencyReport)(nil),    // 16: kvgate.v1.ConcurrencyReport
-	(*ProbeRequest)(nil),         // 17: kvgate.v1.ProbeRequest
-	(*ShardLeader)(nil),          // 18: kvgate.v1.ShardLeader
-	(*WatchGatewaysRequest)(nil), // 19: kvgate.v1.WatchGatewaysRequest
-	(*GatewayList)(nil),          // 20: kvgate.v1.GatewayList
+	(RefusalCause)(0),            // 3: kvgate.v1.RefusalCause
+	(*Operation)(nil),            // 4: kvgate.v1.Operation
+	(*OperationOptions)(nil),     // 5: kvgate.v1.OperationOptions
+	(*HashRange)(nil),            // 6: kvgate.v1.HashRange
+	(*Result)(nil),               // 7: kvgate.v1.Result
+	(*ResultDetail)(nil),         // 8: kvgate.v1.ResultDetail
+	(*Item)(nil),                 // 9: kvgate.v1.Item
+	(*RequestOutcome)(nil),       // 10: kvgate.v1.RequestOutcome
+	(*Request)(nil),              // 11: kvgate.v1.Request
+	(*ReadQuery)(nil),            // 12: kvgate.v1.ReadQuery
+	(*ReadEvidence)(nil),         // 13: kvgate.v1.ReadEvidence
+	(*Response)(nil),             // 14: kvgate.v1.Response
+	(*Load)(nil),                 // 15: kvgate.v1.Load
+	(*ShedReport)(nil),           // 16: kvgate.v1.ShedReport
+	(*ConcurrencyReport)(nil),    // 17: kvgate.v1.ConcurrencyReport
+	(*ProbeRequest)(nil),         // 18: kvgate.v1.ProbeRequest
+	(*ShardLeader)(nil),          // 19: kvgate.v1.ShardLeader
+	(*WatchGatewaysRequest)(nil), // 20: kvgate.v1.WatchGatewaysRequest
+	(*GatewayList)(nil),          // 21: kvgate.v1.GatewayList
 }
 var file_internal_wire_data_proto_depIdxs = []int32{
 	2,  // 0: kvgate.v1.Operation.type:type_name -> kvgate.v1.OperationType
-	4,  // 1: kvgate.v1.Operation.options:type_name -> kvgate.v1.OperationOptions
-	3,  // 2: kvgate.v1.OperationOptions.operations:type_name -> kvgate.v1.Operation
-	5,  // 3: kvgate.v1.OperationOptions.hash_range:type_name -> kvgate.v1.HashRange
+	5,  // 1: kvgate.v1.Operation.options:type_name -> kvgate.v1.OperationOptions
+	4,  // 2: kvgate.v1.OperationOptions.operations:type_name -> kvgate.v1.Operation
+	6,  // 3: kvgate.v1.OperationOptions.hash_range:type_name -> kvgate.v1.HashRange
 	1,  // 4: kvgate.v1.Result.code:type_name -> kvgate.v1.Code
-	7,  // 5: kvgate.v1.Result.detail:type_name -> kvgate.v1.ResultDetail
-	18, // 6: kvgate.v1.ResultDetail.leader:type_name -> kvgate.v1.ShardLeader
-	8,  // 7: kvgate.v1.ResultDetail.items:type_name -> kvgate.v1.Item
-	6,  // 8: kvgate.v1.ResultDetail.results:type_name -> kvgate.v1.Result
-	9,  // 9: kvgate.v1.ResultDetail.outcome:type_name -> kvgate.v1.RequestOutcome
-	6,  // 10: kvgate.v1.RequestOutcome.result:type_name -> kvgate.v1.Result
-	2,  // 11: kvgate.v1.RequestOutcome.operation_type:type_name -> kvgate.v1.OperationType
-	3,  // 12: kvgate.v1.Request.operations:type_name -> kvgate.v1.Operation
-	16, // 13: kvgate.v1.Request.concurrency_report:type_name -> kvgate.v1.ConcurrencyReport
-	11, // 14: kvgate.v1.Request.read_query:type_name -> kvgate.v1.ReadQuery
-	6,  // 15: kvgate.v1.Response.results:type_name -> kvgate.v1.Result
-	6,  // 16: kvgate.v1.Response.failure:type_name -> kvgate.v1.Result
-	14, // 17: kvgate.v1.Response.load:type_name -> kvgate.v1.Load
-	12, // 18: kvgate.v1.Response.read_evidence:type_name -> kvgate.v1.ReadEvidence
-	15, // 19: kvgate.v1.Load.shed_report:type_name -> kvgate.v1.ShedReport
-	5,  // 20: kvgate.v1.ShardLeader.hash_range:type_name -> kvgate.v1.HashRange
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	8,  // 5: kvgate.v1.Result.detail:type_name -> kvgate.v1.ResultDetail
+	19, // 6: kvgate.v1.ResultDetail.leader:type_name -> kvgate.v1.ShardLeader
+	9,  // 7: kvgate.v1.ResultDetail.items:type_name -> kvgate.v1.Item
+	7,  // 8: kvgate.v1.ResultDetail.results:type_name -> kvgate.v1.Result
+	10, // 9: kvgate.v1.ResultDetail.outcome:type_name -> kvgate.v1.RequestOutcome
+	3,  // 10: kvgate.v1.ResultDetail.refusal_cause:type_name -> kvgate.v1.RefusalCause
+	7,  // 11: kvgate.v1.RequestOutcome.result:type_name -> kvgate.v1.Result
+	2,  // 12: kvgate.v1.RequestOutcome.operation_type:type_name -> kvgate.v1.OperationType
+	4,  // 13: kvgate.v1.Request.operations:type_name -> kvgate.v1.Operation
+	17, // 14: kvgate.v1.Request.concurrency_report:type_name -> kvgate.v1.ConcurrencyReport
+	12, // 15: kvgate.v1.Request.read_query:type_name -> kvgate.v1.ReadQuery
+	7,  // 16: kvgate.v1.Response.results:type_name -> kvgate.v1.Result
+	7,  // 17: kvgate.v1.Response.failure:type_name -> kvgate.v1.Result
+	15, // 18: kvgate.v1.Response.load:type_name -> kvgate.v1.Load
+	13, // 19: kvgate.v1.Response.read_evidence:type_name -> kvgate.v1.ReadEvidence
+	16, // 20: kvgate.v1.Load.shed_report:type_name -> kvgate.v1.ShedReport
+	6,  // 21: kvgate.v1.ShardLeader.hash_range:type_name -> kvgate.v1.HashRange
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_data_proto_init() }
@@ -2440,7 +2508,7 @@ func file_internal_wire_data_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_data_proto_rawDesc), len(file_internal_wire_data_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -166,6 +166,7 @@ func (m *ResultDetail) CloneVT() *ResultDetail {
 	r.RequiredBytes = m.RequiredBytes
 	r.ShardTimeMs = m.ShardTimeMs
 	r.OutageMs = m.OutageMs
+	r.RefusalCause = m.RefusalCause
 	if rhs := m.Items; rhs != nil {
 		tmpContainer := make([]*Item, len(rhs))
 		for k, v := range rhs {
@@ -782,6 +783,9 @@ func (this *ResultDetail) EqualVT(that *ResultDetail) bool {
 		}
 	}
 	if !this.Outcome.EqualVT(that.Outcome) {
+		return false
+	}
+	if this.RefusalCause != that.RefusalCause {
 		return false
 	}
 	if this.ShardTimeMs != that.ShardTimeMs {
@@ -1777,6 +1781,11 @@ func (m *ResultDetail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.RefusalCause != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusalCause))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Outcome != nil {
 		size, err := m.Outcome.MarshalToSizedBufferVT(dAtA[:i])
@@ -3110,6 +3119,9 @@ func (m *ResultDetail) SizeVT() (n int) {
 	if m.Outcome != nil {
 		l = m.Outcome.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RefusalCause != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefusalCause))
 	}
 	if m.ShardTimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardTimeMs))
@@ -4756,6 +4768,25 @@ func (m *ResultDetail) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusalCause", wireType)
+			}
+			m.RefusalCause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusalCause |= RefusalCause(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShardTimeMs", wireType)
@@ -8720,6 +8751,25 @@ func (m *ResultDetail) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusalCause", wireType)
+			}
+			m.RefusalCause = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusalCause |= RefusalCause(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShardTimeMs", wireType)
