@@ -100,7 +100,7 @@ func (c *Client) DeleteRange(ctx context.Context, partition, prefix string, opti
 	return err
 }
 
-// DeletePartition atomically removes every key of partition.
+// DeletePartition atomically removes every key of partition. To erase personal data, pass WithPurge.
 func (c *Client) DeletePartition(ctx context.Context, partition string, options ...WriteOption) error {
 	call := acquireCall()
 	defer call.release()

@@ -45,6 +45,7 @@ const (
 	optionIfAbsent
 	optionIfPresent
 	optionRequestID
+	optionPurge
 )
 
 // WithTTL makes the key of a put or an increment expire after ttl, rounded up to a millisecond.
@@ -66,6 +67,10 @@ func IfAbsent() WriteOption { return WriteOption{kind: optionIfAbsent} }
 
 // IfPresent applies the write only if the key exists.
 func IfPresent() WriteOption { return WriteOption{kind: optionIfPresent} }
+
+// WithPurge makes DeletePartition an erasure: it also removes the values, such as those of increments, from the results
+// that the cluster keeps for the partition's earlier writes. A retry of such a write gets ErrResultExpired, and does not apply again.
+func WithPurge() WriteOption { return WriteOption{kind: optionPurge} }
 
 // WithRequestID replaces the automatic request ID, so that the write applies at most once across
 // calls and processes. Prefer an ID from Client.NewRequestID, a UUIDv7 or a ULID: the cluster keeps the
@@ -156,6 +161,8 @@ func (o WriteOption) applyTo(operation *wire.Operation) *wire.Result {
 		ensureOptions(operation).IfAbsent = true
 	case optionIfPresent:
 		ensureOptions(operation).IfPresent = true
+	case optionPurge:
+		ensureOptions(operation).Purge = true
 	case optionRequestID:
 		if o.requestID == "" {
 			return wire.NewFailure(wire.CodeInvalidArgument, "request_id is empty")

@@ -58,11 +58,15 @@ func (r *restoration) prepareEntries(entries *wire.BackupEntries, namespaceIDs m
 	}
 	for _, record := range entries.Records {
 		record.NamespaceId = namespaceIDs[record.NamespaceId]
-		if record.ResultEndMs == 0 && wire.ParseRequestID(record.RequestId).Kind == wire.RequestIDOpaque {
+		if record.Keyed == nil && record.ResultEndMs == 0 && wire.ParseRequestID(record.RequestId).Kind == wire.RequestIDOpaque {
 			// Entry version 1 did not record when a result was written, but that was before the backup ended.
 			record.ResultEndMs = uint64(r.source.manifest.FinishedAt.UnixMilli())
 		}
-		prepared = append(prepared, hashedEntry{wire.PartitionHash(record.PartitionKey), record})
+		for record != nil {
+			prepared = append(prepared, hashedEntry{record.RoutingHash(), record})
+			shardLast, _ := r.cluster.findRoute(record.RoutingHash())
+			record = record.CutAfter(shardLast)
+		}
 	}
 	slices.SortFunc(prepared, func(a, b hashedEntry) int { return cmp.Compare(a.hash, b.hash) })
 	return prepared

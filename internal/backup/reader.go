@@ -183,6 +183,7 @@ func (r *Reader) decodeDataFile(content []byte, file dataFile, listed *part, buf
 type entry interface {
 	GetNamespaceId() uint32
 	GetPartitionKey() []byte
+	RoutingHash() uint64
 	SizeVT() int
 }
 
@@ -223,7 +224,7 @@ func deleteEntries(entries *wire.BackupEntries, isDeleted func(entry) bool) int 
 func checkPartitions[Entry entry](entries []Entry, listed *part) error {
 	hashRange := listed.getHashRange()
 	for _, checked := range entries {
-		if !hashRange.Contains(wire.PartitionHash(checked.GetPartitionKey())) {
+		if !hashRange.Contains(checked.RoutingHash()) {
 			return fmt.Errorf("namespace_id=%d, partition_key=%.100q does not belong to the part", checked.GetNamespaceId(), checked.GetPartitionKey())
 		}
 	}

@@ -81,7 +81,9 @@ func (c *Cluster) traverseRanges(ctx context.Context, ranges []*wire.HashRange, 
 // traversePrefix visits a prefix of hashRange and passes the rest to startRange.
 func (c *Cluster) traversePrefix(ctx context.Context, t traversal, hashRange *wire.HashRange, startRange func(*wire.HashRange)) error {
 	for lossCount := 1; ; lossCount++ {
-		opened, err := c.openSnapshot(ctx, &wire.OpenRangeRequest{HashRange: hashRange, TargetBytes: t.targetBytes, RowsOnly: t.rowsOnly})
+		opened, err := c.openSnapshot(ctx, &wire.OpenRangeRequest{
+			HashRange: hashRange, TargetBytes: t.targetBytes, RowsOnly: t.rowsOnly, AcceptsKeyedRecords: true,
+		})
 		if err != nil {
 			return fmt.Errorf("read from hash=%016x: %w", hashRange.First, err)
 		}

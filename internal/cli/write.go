@@ -32,7 +32,8 @@ type writeJSON struct {
 func (f *writeFlags) registerWrite(command *cobra.Command, storesValue bool) {
 	f.registerWithNamespace(command)
 	flags := command.Flags()
-	flags.StringVar(&f.requestID, "request-id", "", "apply at most once, however often the command is repeated with this ID")
+	flags.StringVar(&f.requestID, "request-id", "", "apply at most once, however often the command is repeated with this ID;\n"+
+		"a UUIDv7 or ULID is recorded for a day, and any other ID permanently, at about 40 bytes per replica")
 	flags.Uint64Var(&f.ifVersion, "if-version", 0, "apply only if the key has this version")
 	flags.BoolVar(&f.ifPresent, "if-present", false, "apply only if the key exists")
 	if storesValue {
@@ -181,14 +182,19 @@ func readValue(arguments []string, stdin io.Reader) ([]byte, error) {
 func newDeleteCommand() *cobra.Command {
 	var flags writeFlags
 	var prefix string
-	var all bool
+	var all, purge bool
 	command := &cobra.Command{
-		Use:   "delete PARTITION_KEY (SORT_KEY | --prefix PREFIX | --all)",
+		Use:   "delete PARTITION_KEY (SORT_KEY | --prefix PREFIX | --all [--purge])",
 		Short: "Delete a key, a prefix or a partition",
-		Long:  "Delete one key, or a range of a partition atomically. Deleting an absent key succeeds.",
+		Long: `Delete one key, or a range of a partition atomically. Deleting an absent key succeeds.
+
+For about a day the cluster keeps the result of each write, such as the value of an increment, and
+backups include it. --purge removes these too, so no later backup has the partition's key or values.
+A retry of an earlier write still does not apply again.`,
 		Example: `  kvgate delete user:42 theme
   kvgate delete conversation:7 --prefix draft:
-  kvgate delete conversation:7 --all`,
+  kvgate delete conversation:7 --all
+  kvgate delete user:42 --all --purge`,
 		Args: expectArguments(1, 2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			hasSortKey, hasPrefix := len(arguments) == 2, command.Flags().Changed("prefix")
@@ -198,9 +204,15 @@ func newDeleteCommand() *cobra.Command {
 			if hasSortKey && hasPrefix || all == (hasSortKey || hasPrefix) {
 				return newUsageError("expected exactly one of SORT_KEY, --prefix and --all")
 			}
+			if purge && !all {
+				return newUsageError("--purge erases a whole partition, and needs --all")
+			}
 			options, err := flags.buildOptions(command)
 			if err != nil {
 				return err
+			}
+			if purge {
+				options = append(options, client.WithPurge())
 			}
 			return flags.runWrite(command, arguments[0], func(ctx context.Context, store *client.Client) (err error) {
 				switch {
@@ -221,6 +233,7 @@ func newDeleteCommand() *cobra.Command {
 	flags.registerWrite(command, false)
 	command.Flags().StringVar(&prefix, "prefix", "", "delete the sort keys that start with this")
 	command.Flags().BoolVar(&all, "all", false, "delete the whole partition")
+	command.Flags().BoolVar(&purge, "purge", false, "with --all: also remove the values from the recorded results of the partition's writes")
 	return command
 }
 
@@ -231,7 +244,7 @@ func newIncrementCommand() *cobra.Command {
 		Short: "Add to an integer",
 		Long:  "Add DELTA (default 1) to a decimal integer and print the new value. An absent key counts as 0.",
 		Example: `  kvgate increment user:42 logins
-  kvgate increment user:42 credits --request-id order-1187 -- -25`,
+  kvgate increment user:42 credits --request-id "$order_uuid_v7" -- -25`,
 		Args: expectArguments(2, 3),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options, err := flags.buildOptions(command)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"time"
@@ -76,6 +77,12 @@ func newLookupTask(requestID []byte, firstHash, lastHash uint64) task {
 	return task{hash: firstHash, operation: &wire.Operation{Type: wire.OpLookup, RequestId: requestID, Options: options}}
 }
 
+// isSameRecord reports whether two shards have found copies of one record, as a restore leaves them in a bucket that both share.
+func isSameRecord(left, right *wire.Result) bool {
+	name := left.Detail.Outcome.RecordName
+	return len(name) > 0 && bytes.Equal(name, right.Detail.Outcome.RecordName)
+}
+
 // mergeLookup combines the answers of all shards. One match is not enough while a shard is missing,
 // because the ID may also have been used in a partition of that shard.
 func mergeLookup(operation *wire.Operation, parts []*wire.Result) *wire.Result {
@@ -87,7 +94,7 @@ func mergeLookup(operation *wire.Operation, parts []*wire.Result) *wire.Result {
 		case part.Code != wire.CodeOK:
 			missing = part
 		case !part.GetDetail().GetOutcome().GetFinal():
-		case match != nil:
+		case match != nil && !isSameRecord(match, part):
 			return wire.NewFailure(wire.CodeInvalidArgument, "request_id=%q matches several partitions; set partition_key", operation.RequestId)
 		default:
 			match = part

@@ -273,6 +273,8 @@ func (d *batchDecoder) readFieldValue(operation *decodedOperation, field fieldSe
 		operation.cursor = string(d.readString(name))
 	case fieldAll:
 		operation.all = d.readBoolean(name)
+	case fieldPurge:
+		ensureOptions(operation.Operation).Purge = d.readBoolean(name)
 	case fieldOperations:
 		ensureOptions(operation.Operation).Operations = d.readOperations(true)
 	}

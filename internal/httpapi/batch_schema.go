@@ -29,6 +29,7 @@ const (
 	fieldInitialTTL
 	fieldStart
 	fieldEnd
+	fieldPurge
 
 	// binaryFields also have a form with the suffix _base64.
 	binaryFields    = fieldPartitionKey | fieldSortKey | fieldPrefix | fieldRequestID | fieldStart | fieldEnd
@@ -41,6 +42,7 @@ const (
 var fieldNames = [...]string{
 	"op", "partition_key", "sort_key", "prefix", "request_id", "value", "ttl", "if_version",
 	"if_absent", "if_present", "delta", "limit", "reverse", "cursor", "all", "operations", "initial_ttl", "start", "end",
+	"purge",
 }
 
 // getFirstName returns the name of the first field of a set that is not empty.
@@ -61,7 +63,7 @@ var operationSchemas = map[wire.OperationType]operationSchema{
 	wire.OpIncrement:   {"increment", fieldSortKey | fieldDelta, fieldRequestID | fieldTTL | fieldInitialTTL | conditionFields},
 	wire.OpSetTTL:      {"set_ttl", fieldSortKey | fieldTTL, fieldRequestID | conditionFields},
 	wire.OpScan:        {"scan", 0, fieldRequestID | fieldPrefix | fieldStart | fieldEnd | fieldLimit | fieldReverse | fieldCursor},
-	wire.OpDeleteRange: {"delete_range", 0, fieldRequestID | fieldPrefix | fieldAll},
+	wire.OpDeleteRange: {"delete_range", 0, fieldRequestID | fieldPrefix | fieldAll | fieldPurge},
 	wire.OpAtomicBatch: {"atomic", fieldOperations, fieldRequestID},
 }
 

@@ -98,6 +98,11 @@ func (e *exchange) serveDeleteRange() *problem {
 	if problem := checkRange(all, e.operation.SortKey); problem != nil {
 		return problem
 	}
+	if purge, problem := e.query.parseBoolean(parameterPurge); problem != nil {
+		return problem
+	} else if purge {
+		ensureOptions(&e.operation).Purge = true
+	}
 	if problem := e.prepareWrite(wire.OpDeleteRange); problem != nil {
 		return problem
 	}

@@ -26,11 +26,13 @@ const (
 	parameterInitialTTL
 	parameterStart
 	parameterEnd
+	parameterPurge
 	parameterCount
 )
 
 var parameterNames = [parameterCount]string{
 	"timeout", "ttl", "increment", "limit", "prefix", "reverse", "cursor", "all", "partition_key", "initial_ttl", "start", "end",
+	"purge",
 }
 
 type parameterSet uint16

@@ -34,7 +34,7 @@ var (
 	}
 	partitionResource = resource{
 		get:    &endpoint{serve: (*exchange).serveScan, parameters: newParameterSet(parameterLimit, parameterPrefix, parameterStart, parameterEnd, parameterReverse, parameterCursor), acceptsRequestID: true},
-		delete: &endpoint{serve: (*exchange).serveDeleteRange, parameters: newParameterSet(parameterAll, parameterPrefix), acceptsRequestID: true},
+		delete: &endpoint{serve: (*exchange).serveDeleteRange, parameters: newParameterSet(parameterAll, parameterPrefix, parameterPurge), acceptsRequestID: true},
 		allow:  "GET, HEAD, DELETE",
 	}
 	batchResource  = resource{post: &endpoint{serve: (*exchange).serveBatch}, allow: "POST"}

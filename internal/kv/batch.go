@@ -40,8 +40,10 @@ type Batch struct {
 	redisWorkBytes int
 	// discard is nil unless the batch discards an unfinished restore.
 	discard *discard
-	// hasMigratedRecords is set if the batch ends the migration of the shard's records.
-	hasMigratedRecords bool
+	// convertedRange is nil unless the batch ends the conversion of legacy records. It covers the children of later splits.
+	convertedRange *wire.HashRange
+	// compactedPrefixes are those of deleted keys whose bytes must leave the disk soon.
+	compactedPrefixes [][]byte
 	// changesCursor is set if the batch writes or deletes the cursor of an entry that is committed in parts.
 	changesCursor bool
 	// pointDeletionBytes counts toward maxPointDeletionBytes.
@@ -265,10 +267,11 @@ func (b *Batch) writeTo(batch *pebble.Batch) error {
 	if err := b.writeRecordExpiry(batch); err != nil {
 		return err
 	}
-	if b.hasMigratedRecords {
-		if err := b.requestPurge(batch, opaqueRecordSegment); err != nil {
-			return err
-		}
+	if err := b.writeConvertedDeletion(batch); err != nil {
+		return err
+	}
+	if err := b.writeCompactionRequests(batch); err != nil {
+		return err
 	}
 	if err := b.writeChildStates(batch); err != nil {
 		return err
@@ -329,15 +332,10 @@ func (b *Batch) writeRecordExpiry(batch *pebble.Batch) error {
 			}
 		}
 	}
-	var expired []segment
-	err := b.shard.store.deleteSegments(batch, b.state.Shard.HashRange, func(current segment) bool {
+	return b.shard.store.deleteSegments(batch, b.state.Shard.HashRange, func(current segment) bool {
 		if current.isExpired(watermarkMs) {
-			expired = append(expired, current)
+			b.compactedPrefixes = append(b.compactedPrefixes, current.appendPrefix(nil))
 		}
 		return current.isExpired(watermarkMs)
 	})
-	if err != nil {
-		return err
-	}
-	return b.requestPurge(batch, expired...)
 }

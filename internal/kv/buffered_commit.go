@@ -24,7 +24,7 @@ func (b *Batch) isBufferable() bool {
 	previous, rows := b.shard.State(), b.view.pendingRows
 	if b.state.Shard != previous.Shard || b.state.RequestWatermarkMs != previous.RequestWatermarkMs || b.state.EntryVersion != previous.EntryVersion ||
 		b.state.IsCorrupt != previous.IsCorrupt || b.state.PendingReconfiguration != previous.PendingReconfiguration ||
-		b.discard != nil || b.hasMigratedRecords || b.changesCursor || rows != nil && rows.deletedPrefixes != nil {
+		b.discard != nil || b.compactedPrefixes != nil || b.changesCursor || rows != nil && rows.deletedPrefixes != nil {
 		return false
 	}
 	return b.shard.buffer.IsWorthBuffering(len(b.memory.encoded) + rows.getSizeBytes())

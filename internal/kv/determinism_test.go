@@ -77,6 +77,7 @@ func (p *replicaPair) catchUp() {
 	for p.subject.shard.State().AppliedIndex < uint64(len(p.log)) {
 		if p.applyBatch(); p.IntN(2) == 0 {
 			requireNoError(p.t, p.subject.shard.DeleteExpired(p.subject.findExpiredKeys(100)))
+			p.subject.addRowChecksums(1)
 		}
 		for range p.IntN(6) {
 			p.subject.timeMs = 0
@@ -109,7 +110,10 @@ func TestApplyDependsOnlyOnLog(t *testing.T) {
 				generator.heavyPeriod, roundCount = 4, 6
 			}
 			pair := &replicaPair{logGenerator: &logGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 2))}, commands: generator, t: t, reference: newFixture(t), subject: newFixture(t)}
-			for range roundCount {
+			for round := range roundCount {
+				if generator.entryVersion = wire.MaxEntryVersion; seed%3 == 1 && round < roundCount/2 {
+					generator.entryVersion = wire.EntryVersion4
+				}
 				pair.extendLog()
 				pair.catchUp()
 			}

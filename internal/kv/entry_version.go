@@ -41,10 +41,21 @@ func (b *Batch) adoptEntryVersion(command *wire.Command) error {
 		b.state.LastVersion += version4SkippedVersions
 	}
 	b.state.EntryVersion = command.EntryVersion
-	if wire.RuleDetachedResults.IsActive(previousVersion) {
-		return nil
+	isNewRule := func(rule wire.Rule) bool {
+		return rule.IsActive(command.EntryVersion) && !rule.IsActive(previousVersion)
 	}
-	return b.startRecordMigration()
+	if isNewRule(wire.RuleOldRowChecksums) && b.state.LastVersion > 0 {
+		b.state.RowChecksumCursor = rowSegment.appendPrefix(nil)
+	}
+	if isNewRule(wire.RuleDetachedResults) {
+		if err := b.startRecordMigration(); err != nil {
+			return err
+		}
+	}
+	if isNewRule(wire.RuleKeyedRecords) {
+		return b.startRecordConversion()
+	}
+	return nil
 }
 
 // checkRejectedProgram returns an error if operation, which failed as an invalid argument, is a Redis

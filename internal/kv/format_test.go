@@ -58,7 +58,7 @@ func FuzzDecodeDataKey(f *testing.F) {
 	target := partition{hash: 7, namespaceID: 1, key: []byte("user")}
 	f.Add(target.encodeRowKey([]byte("key")))
 	for _, id := range []string{"opaque", newTimedID(startTimeMs, 1), newNativeID(startTimeMs, "user")} {
-		f.Add(parseRequestID([]byte(id), &wire.ShardState{}).appendRecordKey(nil, target, &wire.HashRange{First: 1, Last: 9}))
+		f.Add(parseRequestID([]byte(id), &wire.ShardState{}).appendLegacyKey(nil, target, &wire.HashRange{First: 1, Last: 9}))
 	}
 	f.Add([]byte{tableTimedRecords, 0})
 	f.Fuzz(func(t *testing.T, key []byte) {

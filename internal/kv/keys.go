@@ -15,21 +15,28 @@ import (
 
 // The first byte of a key selects its table. The values are part of the on-disk format.
 const (
-	tableFormat        byte = 0x01
-	tableShardState    byte = 0x02
-	tableTombstone     byte = 0x03
-	tablePurges        byte = 0x04
-	tableRows          byte = 0x10
+	tableFormat      byte = 0x01
+	tableShardState  byte = 0x02
+	tableTombstone   byte = 0x03
+	tableCompactions byte = 0x04
+	tableRows        byte = 0x10
+	// These have the legacy records.
 	tableNativeRecords byte = 0x20
 	tableTimedRecords  byte = 0x21
 	tableOpaqueRecords byte = 0x22
 	tableOpaqueResults byte = 0x23
+	// These have the records of wire.RuleKeyedRecords.
+	tableKeyedNativeRecords byte = 0x24
+	tableKeyedTimedRecords  byte = 0x25
+	tableKeyedOpaqueRecords byte = 0x26
+	tableKeyedResults       byte = 0x27
+	tablePurgeMarks         byte = 0x28
 )
 
 const (
 	hourMs    = uint64(time.Hour / time.Millisecond)
 	hourBytes = 4
-	// bucketMask covers the hash bits that the position of a timed or opaque record omits. The
+	// bucketMask covers the hash bits that the position of a record omits. The
 	// 16,384 buckets bound the seeks of a lookup by ID, and a split between two buckets moves no key.
 	bucketMask = wire.BucketSize - 1
 )
@@ -47,7 +54,20 @@ var (
 )
 
 func (s segment) isHourly() bool {
-	return s.table == tableNativeRecords || s.table == tableTimedRecords || s.table == tableOpaqueResults
+	return s.table >= tableNativeRecords && s.table != tableOpaqueRecords && s.table != tableKeyedOpaqueRecords
+}
+
+func (s segment) isKeyed() bool {
+	return s.table >= tableKeyedNativeRecords
+}
+
+// holdsRequestRecords reports whether the segment has the records of requests, and not just rows or what records refer to.
+func (s segment) holdsRequestRecords() bool {
+	return s.table != tableRows && s.table != tableOpaqueResults && s.table != tableKeyedResults && s.table != tablePurgeMarks
+}
+
+func getHour(timeMs uint64) uint32 {
+	return uint32(timeMs / hourMs)
 }
 
 // isExpired reports whether the segment is an hour that ends at or before watermarkMs.
@@ -72,6 +92,16 @@ func (s segment) appendPosition(buffer []byte, position uint64) []byte {
 	return binary.BigEndian.AppendUint64(s.appendPrefix(buffer), position)
 }
 
+// appendNamespace appends a key up to and including its namespace ID.
+func (s segment) appendNamespace(buffer []byte, position uint64, namespaceID uint32) []byte {
+	return binary.BigEndian.AppendUint32(s.appendPosition(buffer, position), namespaceID)
+}
+
+// replacePrefix returns the segment's key with the position and the later fields of permanentKey, which has no hour.
+func (s segment) replacePrefix(permanentKey []byte) []byte {
+	return append(s.appendPrefix(make([]byte, 0, len(permanentKey)+hourBytes)), permanentKey[1:]...)
+}
+
 // getBounds returns the half-open key range of the positions in hashRange.
 func (s segment) getBounds(hashRange *wire.HashRange) (lower, upper []byte) {
 	return s.appendPosition(nil, hashRange.First), layout.GetPrefixEnd(s.appendPosition(nil, hashRange.Last))
@@ -94,7 +124,7 @@ type partition struct {
 }
 
 func (p partition) appendRowKey(buffer, sortKey []byte) []byte {
-	buffer = binary.BigEndian.AppendUint32(rowSegment.appendPosition(buffer, p.hash), p.namespaceID)
+	buffer = rowSegment.appendNamespace(buffer, p.hash, p.namespaceID)
 	return append(appendSized(buffer, p.key), sortKey...)
 }
 
@@ -139,34 +169,33 @@ func canonicalizeTimedID(raw []byte) []byte {
 	return raw
 }
 
-func (id requestID) getSegment() segment {
+func (id requestID) getLegacySegment() segment {
 	switch id.Kind {
 	case wire.RequestIDNative:
-		return segment{table: tableNativeRecords, hour: uint32(id.TimeMs / hourMs)}
+		return segment{table: tableNativeRecords, hour: getHour(id.TimeMs)}
 	case wire.RequestIDTimed:
-		return segment{table: tableTimedRecords, hour: uint32(id.TimeMs / hourMs)}
+		return segment{table: tableTimedRecords, hour: getHour(id.TimeMs)}
 	default:
 		return opaqueRecordSegment
 	}
 }
 
-// getPosition returns the position of the ID's record for a partition with hash. A native ID
-// reveals its hash. Other records are ordered by ID within the part of a bucket that the shard owns.
-func (id requestID) getPosition(hash uint64, shardRange *wire.HashRange) uint64 {
-	if id.Kind == wire.RequestIDNative {
-		return hash
-	}
+// getBucketPosition returns the first hash of the part of hash's bucket that the shard owns. Records are ordered by ID within it.
+func getBucketPosition(hash uint64, shardRange *wire.HashRange) uint64 {
 	return max(hash&^bucketMask, shardRange.First)
 }
 
-// appendRecordPrefix appends a record key up to its partition key.
-func (id requestID) appendRecordPrefix(buffer []byte, position uint64, namespaceID uint32) []byte {
-	buffer = binary.BigEndian.AppendUint32(id.getSegment().appendPosition(buffer, position), namespaceID)
-	return appendSized(buffer, id.raw)
+// getLegacyPosition returns the position of the ID's legacy record for a partition with hash.
+func (id requestID) getLegacyPosition(hash uint64, shardRange *wire.HashRange) uint64 {
+	if id.Kind == wire.RequestIDNative {
+		return hash
+	}
+	return getBucketPosition(hash, shardRange)
 }
 
-func (id requestID) appendRecordKey(buffer []byte, target partition, shardRange *wire.HashRange) []byte {
-	return append(id.appendRecordPrefix(buffer, id.getPosition(target.hash, shardRange), target.namespaceID), target.key...)
+func (id requestID) appendLegacyKey(buffer []byte, target partition, shardRange *wire.HashRange) []byte {
+	buffer = id.getLegacySegment().appendNamespace(buffer, id.getLegacyPosition(target.hash, shardRange), target.namespaceID)
+	return append(appendSized(buffer, id.raw), target.key...)
 }
 
 // A dataKey is a decoded row key or record key. Its slices alias the encoded key.
@@ -174,14 +203,14 @@ type dataKey struct {
 	segment     segment
 	position    uint64
 	namespaceID uint32
-	// name is a row's partition key or a record's request ID.
+	// name is a row's partition key, a legacy record's request ID, or the digests in the key of a keyed segment.
 	name []byte
-	// suffix is a row's sort key or a record's partition key.
+	// suffix is a row's sort key or a legacy record's partition key.
 	suffix []byte
 }
 
 func decodeDataKey(key []byte) (dataKey, error) {
-	if len(key) == 0 || key[0] != tableRows && (key[0] < tableNativeRecords || key[0] > tableOpaqueResults) {
+	if len(key) == 0 || key[0] != tableRows && (key[0] < tableNativeRecords || key[0] > tablePurgeMarks) {
 		return dataKey{}, fmt.Errorf("key=%x is not in a data table", key)
 	}
 	decoded, rest := dataKey{segment: segment{table: key[0]}}, key[1:]
@@ -196,8 +225,13 @@ func decodeDataKey(key []byte) (dataKey, error) {
 	}
 	decoded.position = binary.BigEndian.Uint64(rest)
 	decoded.namespaceID = binary.BigEndian.Uint32(rest[layout.PositionBytes:])
+	rest = rest[layout.PositionBytes+layout.NamespaceBytes:]
+	if decoded.segment.isKeyed() {
+		decoded.name = rest
+		return decoded, nil
+	}
 	var ok bool
-	if decoded.name, decoded.suffix, ok = cutSized(rest[layout.PositionBytes+layout.NamespaceBytes:]); !ok {
+	if decoded.name, decoded.suffix, ok = cutSized(rest); !ok {
 		return dataKey{}, fmt.Errorf("key=%x has an invalid length prefix", key)
 	}
 	return decoded, nil

@@ -235,6 +235,8 @@ func (g *logGenerator) drawOperation() (operation *wire.Operation) {
 		earlier := chooseFrom(g, g.identified...)
 		resolve := newOperation(wire.OpResolve, string(earlier.PartitionKey), "")
 		return chooseFrom(g, earlier, withRequestID(resolve, string(chooseFrom(g, earlier.RequestId, bytes.ToUpper(earlier.RequestId)))))
+	case kind == 5 && wire.RulePurge.IsActive(g.entryVersion) && g.IntN(4) == 0:
+		operation = newPurge(partitionKey)
 	case kind < 7:
 		operation = g.drawMutation(partitionKey)
 	case kind < 8:
@@ -270,6 +272,7 @@ func (g *logGenerator) drawCommand(f *fixture) *wire.Command {
 		g.timeMs += uint64(1+g.IntN(20)) * hourMs
 	}
 	command := &wire.Command{EntryVersion: g.entryVersion, TimeMs: g.timeMs, TtlStartMs: g.timeMs + uint64(g.IntN(3))}
+	command.MigrateRecords = wire.RuleKeyedRecords.IsActive(g.entryVersion) && g.IntN(20) == 0
 	for range 1 + g.IntN(2) {
 		operations := generateOperations(1+g.IntN(4), func(int) *wire.Operation { return g.drawOperation() })
 		if g.IntN(100) == 0 {

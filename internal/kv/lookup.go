@@ -3,9 +3,15 @@ package kv
 import (
 	"bytes"
 	"slices"
+	"time"
 
+	"github.com/kiwave/kvgate/internal/kv/engine"
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
+
+// staleStateRetryAfter covers the time between a commit and the publication of its state.
+const staleStateRetryAfter = time.Millisecond
 
 func (v *view) executeLookup(target partition, step readStep) error {
 	result, err := v.lookUpOutcome(target, step)
@@ -16,7 +22,7 @@ func (v *view) executeLookup(target partition, step readStep) error {
 }
 
 func (v *view) lookUpOutcome(target partition, step readStep) (*wire.Result, error) {
-	operation, shardRange := step.call.Operation, step.state.Shard.HashRange
+	operation, shard := step.call.Operation, step.call.Shard
 	id := parseRequestID(operation.RequestId, step.state)
 	searchRange := operation.GetOptions().GetHashRange()
 	isSearch := searchRange != nil && len(target.key) == 0
@@ -25,30 +31,23 @@ func (v *view) lookUpOutcome(target partition, step readStep) (*wire.Result, err
 			return failure, nil
 		}
 	}
-	// The watermark is loaded after the iterator opens, so it covers every deletion that it can see.
+	// The shard's atomic fields are loaded after the iterator opens, so they cover every deletion that it can see.
 	if _, err := v.openIterator(); err != nil {
 		return nil, err
 	}
-	watermarkMs := max(step.state.RequestWatermarkMs, step.call.Shard.deletionWatermarkMs.Load())
-	if failure := checkExpiry(id, watermarkMs); failure != nil {
+	if shard.hasDeletedLegacyRecords.Load() && !wire.RuleKeyedRecords.IsActive(step.state.EntryVersion) {
+		return wire.NewRefusal(wire.CodeUnavailable, staleStateRetryAfter, "the shard has converted its request records during the lookup"), nil
+	}
+	reader := recordReader{view: v, state: step.state, watermarkMs: max(step.state.RequestWatermarkMs, shard.deletionWatermarkMs.Load())}
+	if failure := checkExpiry(id, reader.watermarkMs); failure != nil {
 		return failure, nil
 	}
 	if isSearch {
-		matches, err := v.findPartitions(id, target.namespaceID, searchRange, shardRange)
-		if err != nil {
-			return nil, err
-		}
-		switch len(matches) {
-		case 0:
-			return newOutcomeResult(nil), nil
-		case 1:
-			target = matches[0]
-		default:
-			return wire.NewFailure(wire.CodeInvalidArgument, "request_id=%q matches several partitions; set partition_key", id.raw), nil
-		}
+		return reader.searchOutcome(id, target.namespaceID, searchRange)
 	}
-	stored, err := v.findRecord(id, id.appendRecordKey(nil, target, shardRange), requestDigest{}, watermarkMs)
-	return newOutcomeResult(stored), err
+	address := newRecordAddress(nil, id, target, step.state)
+	stored, err := reader.findRecord(&address, nil)
+	return newOutcomeResult(id, stored), err
 }
 
 // checkExpiry returns nil unless the record of id may have been deleted.
@@ -60,17 +59,83 @@ func checkExpiry(id requestID, watermarkMs uint64) *wire.Result {
 		id.raw, formatTime(id.TimeMs), formatTime(watermarkMs))
 }
 
-// findPartitions returns the partitions in searchRange that have a record of id. It stops at two.
-func (v *view) findPartitions(id requestID, namespaceID uint32, searchRange, shardRange *wire.HashRange) (matches []partition, err error) {
-	first, last := searchRange.First, searchRange.Last
+// searchOutcome is a lookup in all partitions of searchRange.
+func (r recordReader) searchOutcome(id requestID, namespaceID uint32, searchRange *wire.HashRange) (*wire.Result, error) {
 	if id.Kind == wire.RequestIDNative {
-		first, last = max(first, id.Hash), min(last, id.Hash)
+		if !searchRange.Contains(id.Hash) {
+			return newOutcomeResult(id, nil), nil
+		}
+		searchRange = &wire.HashRange{First: id.Hash, Last: id.Hash}
 	}
-	if first > last {
+	keys, err := r.findKeyedRecordKeys(id, namespaceID, searchRange)
+	if err != nil {
+		return nil, err
+	}
+	partitions, err := r.findLegacyPartitions(id, namespaceID, searchRange)
+	if err != nil {
+		return nil, err
+	}
+	var address recordAddress
+	for _, target := range partitions {
+		// A record that has been converted is in both lists.
+		address = newRecordAddress(nil, id, target, r.state)
+		if !slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Equal(key, address.key) }) {
+			keys = append(keys, address.key)
+		}
+	}
+	var stored *record
+	switch {
+	case len(keys) > 1:
+		return wire.NewFailure(wire.CodeInvalidArgument, "request_id=%q matches several partitions; set partition_key", id.raw), nil
+	case len(partitions) > 0:
+		stored, err = r.findRecord(&address, nil)
+		return newOutcomeResult(id, stored), err
+	case len(keys) == 0:
+		return newOutcomeResult(id, nil), nil
+	}
+	stored, err = r.getKeyedRecord(keys[0])
+	result := newOutcomeResult(id, stored)
+	result.Detail.Outcome.RecordName = keys[0][len(keys[0])-recordNameBytes:]
+	return result, err
+}
+
+// findKeyedRecordKeys returns the keys of the records of id in the buckets of searchRange. It seeks about once
+// per non-empty bucket, and stops at two keys.
+func (r recordReader) findKeyedRecordKeys(id requestID, namespaceID uint32, searchRange *wire.HashRange) (keys [][]byte, err error) {
+	if !wire.RuleKeyedRecords.IsActive(r.state.EntryVersion) {
 		return nil, nil
 	}
-	search := recordSearch{id: id, namespaceID: namespaceID, first: id.getPosition(first, shardRange), last: last}
-	err = search.run(v, func(_ []byte, decoded dataKey) bool {
+	records := id.getKeyedSegment()
+	_, upper := records.getBounds(searchRange)
+	var prefix []byte
+	for position := getBucketPosition(searchRange.First, r.state.Shard.HashRange); ; {
+		idDigest := id.computeIDDigest(position)
+		prefix = append(records.appendNamespace(prefix[:0], position, namespaceID), idDigest[:idDigestBytes]...)
+		key, err := r.seekRecordKey(prefix)
+		for ; err == nil && bytes.HasPrefix(key, prefix); key, err = r.seekRecordKey(layout.GetSuccessor(keys[len(keys)-1])) {
+			if keys = append(keys, bytes.Clone(key)); len(keys) > 1 {
+				return keys, nil
+			}
+		}
+		if err != nil || key == nil || bytes.Compare(key, upper) >= 0 || position|bucketMask >= searchRange.Last {
+			return keys, err
+		}
+		decoded, err := decodeDataKey(key)
+		if err != nil {
+			return nil, engine.MarkCorruption(err)
+		}
+		position = max((position|bucketMask)+1, decoded.position)
+	}
+}
+
+// findLegacyPartitions returns the partitions in searchRange that have a legacy record of id. It stops at two.
+func (r recordReader) findLegacyPartitions(id requestID, namespaceID uint32, searchRange *wire.HashRange) (matches []partition, err error) {
+	if !mayHaveLegacyRecord(id, r.state) {
+		return nil, nil
+	}
+	first := id.getLegacyPosition(searchRange.First, r.state.Shard.HashRange)
+	search := recordSearch{id: id, namespaceID: namespaceID, first: first, last: searchRange.Last}
+	err = search.run(r.view, func(_ []byte, decoded dataKey) bool {
 		isKnown := slices.ContainsFunc(matches, func(match partition) bool { return bytes.Equal(match.key, decoded.suffix) })
 		if !isKnown && searchRange.Contains(wire.PartitionHash(decoded.suffix)) {
 			matches = append(matches, newPartition(namespaceID, bytes.Clone(decoded.suffix)))

@@ -48,15 +48,28 @@ func (m *model) advanceTime(timeMs uint64) {
 		if m.entryVersion == 0 || !isOpaque || stored.result == nil || stored.timeMs/hourMs+24 >= m.timeMs/hourMs {
 			continue
 		}
-		hasValue := func(result *wire.Result) bool { return len(result.Value) > 0 }
-		if hasValue(stored.result) || slices.ContainsFunc(stored.result.GetDetail().GetResults(), hasValue) {
-			stored.result = &wire.Result{Code: wire.CodeResultExpired}
-			m.records[key] = stored
-		}
+		m.redactRecord(key)
 	}
 	maps.DeleteFunc(m.rows, func(_ modelKey, stored modelRow) bool {
 		return stored.expiresAtMs != 0 && stored.expiresAtMs <= m.timeMs
 	})
+}
+
+func (m *model) redactRecord(key modelKey) {
+	stored, hasValue := m.records[key], func(result *wire.Result) bool { return len(result.GetValue()) > 0 }
+	if hasValue(stored.result) || slices.ContainsFunc(stored.result.GetDetail().GetResults(), hasValue) {
+		stored.result = &wire.Result{Code: wire.CodeResultExpired}
+		m.records[key] = stored
+	}
+}
+
+func (m *model) purgeRecords(partitionPrefix modelKey) {
+	m.lastVersion++
+	for key := range m.records {
+		if key.hasPrefix(partitionPrefix) {
+			m.redactRecord(key)
+		}
+	}
 }
 
 func (m *model) execute(namespaceID uint32, operation *wire.Operation) *wire.Result {
@@ -158,6 +171,9 @@ func (m *model) mutateRows(key modelKey, operation *wire.Operation) *wire.Result
 		return m.applyAtomicBatch(key, options.Operations)
 	case operation.Type == wire.OpDeleteRange:
 		maps.DeleteFunc(m.rows, func(other modelKey, _ modelRow) bool { return other.hasPrefix(key) })
+		if options.GetPurge() {
+			m.purgeRecords(key)
+		}
 		return &wire.Result{}
 	case options.IfAbsent && found, options.IfPresent && !found, options.IfVersion != 0 && options.IfVersion != previous.version:
 		return &wire.Result{Code: wire.CodeConditionFailed}

@@ -21,6 +21,9 @@ func (b *Batch) applyMutation(target partition, operation *wire.Operation) (*wir
 	if operation.Type == wire.OpAtomicBatch {
 		return b.applyAtomicBatch(target, operation.GetOptions().GetOperations())
 	}
+	if operation.GetOptions().GetPurge() && wire.RulePurge.IsActive(b.state.EntryVersion) {
+		return b.applyPurge(target, operation)
+	}
 	return b.applySingleMutation(target, operation)
 }
 

@@ -27,12 +27,13 @@ func TestShardMatchesModel(t *testing.T) {
 			follower: newEmptyFixture(t).withShard(1, hashRange.First, hashRange.Last),
 			model:    newModel(hashRange),
 		}
-		state.model.entryVersion = drawFrom[uint32](t, "entry_version", wire.EntryVersion3, wire.EntryVersion2, 0)
+		state.model.entryVersion = drawFrom[uint32](t, "entry_version", wire.MaxEntryVersion, wire.EntryVersion4, wire.EntryVersion3, wire.EntryVersion2, 0)
 		t.Repeat(map[string]func(*rapid.T){
 			"apply":        state.applyBatch,
 			"apply again":  state.applyBatch,
 			"read":         state.compareReads,
 			"flush":        func(t *rapid.T) { requireNoError(t, state.leader.store.Flush()) },
+			"upgrade":      state.upgradeShard,
 			"use follower": state.exerciseFollower,
 		})
 		state.exerciseFollower(t)
@@ -46,6 +47,14 @@ type propertyState struct {
 	log []*wire.Command
 	// identifiedWrites holds the earlier writes with a request ID, for retries and lookups.
 	identifiedWrites []*wire.Operation
+}
+
+// upgradeShard makes the next command raise the entry version. The model lacks the several spellings of version 1, and
+// the key versions that an upgrade from version 3 skips.
+func (s *propertyState) upgradeShard(*rapid.T) {
+	if s.model.entryVersion == wire.EntryVersion4 {
+		s.model.entryVersion = wire.MaxEntryVersion
+	}
 }
 
 func drawFrom[T any](t *rapid.T, label string, choices ...T) T {
@@ -101,7 +110,7 @@ func (s *propertyState) drawRequestID(t *rapid.T, partitionKey string) string {
 }
 
 func (s *propertyState) drawWrite(t *rapid.T) *wire.Operation {
-	kind := drawFrom(t, "kind", "single", "single", "single", "atomic", "retry", "resolve")
+	kind := drawFrom(t, "kind", "single", "single", "single", "atomic", "retry", "resolve", "purge")
 	if kind == "retry" && len(s.identifiedWrites) > 0 {
 		return drawFrom(t, "retried", s.identifiedWrites...)
 	}
@@ -109,6 +118,9 @@ func (s *propertyState) drawWrite(t *rapid.T) *wire.Operation {
 	if kind == "atomic" {
 		nested := rapid.SliceOfN(rapid.Custom(s.drawMutation), 1, 5).Draw(t, "nested")
 		operation = &wire.Operation{Type: wire.OpAtomicBatch, Options: &wire.OperationOptions{Operations: nested}}
+	}
+	if kind == "purge" && wire.RulePurge.IsActive(s.model.entryVersion) {
+		operation = newPurge("")
 	}
 	partitionKey := drawPartitionKey(t)
 	operation.PartitionKey, operation.RequestId = []byte(partitionKey), []byte(s.drawRequestID(t, partitionKey))
@@ -193,6 +205,9 @@ func (s *propertyState) compareReads(t *rapid.T) {
 
 func (s *propertyState) compareResult(t *rapid.T, namespaceID uint32, operation *wire.Operation, result *wire.Result) {
 	actual := result.CloneVT()
+	if outcome := actual.GetDetail().GetOutcome(); outcome != nil {
+		outcome.RecordName = nil
+	}
 	for _, candidate := range []*wire.Result{actual, actual.GetDetail().GetOutcome().GetResult()} {
 		if candidate.GetCode() != wire.CodeOK {
 			candidate.Detail = nil

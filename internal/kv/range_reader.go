@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/kiwave/kvgate/internal/kv/engine"
@@ -30,6 +29,9 @@ type RangeReader struct {
 	snapshot  Snapshot
 	segments  []segment
 	hashRange *wire.HashRange
+	// shardState is the snapshot's own.
+	shardState          *wire.ShardState
+	acceptsKeyedRecords bool
 	// RefusesLists fails a read that reaches a row of a Redis list, for a caller that would omit such rows.
 	RefusesLists bool
 }
@@ -56,16 +58,18 @@ func (s *Snapshot) NewRangeReader(request *wire.OpenRangeRequest) (*RangeReader,
 	}
 	positions := &wire.HashRange{First: hashRange.First, Last: hashRange.Last}
 	if !request.RowsOnly {
-		// A timed or opaque record is positioned at the start of its bucket.
+		// A record is positioned at the start of its bucket.
 		positions.First = max(hashRange.First&^bucketMask, shardRange.First)
 	}
-	reader := &RangeReader{snapshot: *s, segments: []segment{rowSegment}, hashRange: hashRange}
+	reader := &RangeReader{
+		snapshot: *s, segments: []segment{rowSegment}, hashRange: hashRange, shardState: s.state, acceptsKeyedRecords: request.AcceptsKeyedRecords,
+	}
 	reader.snapshot.state = &wire.ShardState{Shard: &wire.ShardDescriptor{HashRange: positions}, TimeMs: s.state.TimeMs}
 	var err error
 	if !request.RowsOnly {
 		reader.segments, err = listSegments(s.snapshot.Reader(), positions)
-		// A detached result is read with its record.
-		reader.segments = slices.DeleteFunc(reader.segments, func(listed segment) bool { return listed.table == tableOpaqueResults })
+		// A result is read with its record, and a purge mark only redacts it.
+		reader.segments = slices.DeleteFunc(reader.segments, func(listed segment) bool { return listed != rowSegment && !listed.holdsRequestRecords() })
 	}
 	return reader, err
 }
@@ -116,7 +120,7 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 	switch {
 	case err != nil:
 		return engine.MarkCorruption(err)
-	case decoded.namespaceID == stagingNamespaceID || decoded.isSharedResult():
+	case decoded.namespaceID == stagingNamespaceID:
 	case decoded.segment == rowSegment && r.RefusesLists && wire.IsListNamespace(decoded.namespaceID):
 		response.Failure = wire.NewFailure(wire.CodeInvalidArgument, "the cluster has Redis lists, which the calling release does not know; upgrade the kvgate executable")
 	case decoded.segment == rowSegment && r.hashRange.Contains(decoded.position):
@@ -127,12 +131,17 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 		fillBackupRow(scratch, decoded, stored)
 		response.RowCount++
 		return appendEntryField(response, rowsFieldNumber, scratch)
-	case decoded.segment != rowSegment && r.hashRange.Contains(wire.PartitionHash(decoded.suffix)):
-		entry, err := r.readRecord(key, value)
-		if err != nil {
+	case decoded.segment == rowSegment:
+	case wire.RuleKeyedRecords.IsActive(r.shardState.EntryVersion) && !r.acceptsKeyedRecords:
+		response.Failure = wire.NewFailure(wire.CodeInvalidArgument,
+			"the cluster has request records of entry_version=%d, which the calling release does not know; upgrade the kvgate executable",
+			r.shardState.EntryVersion)
+	default:
+		records := recordReader{view: &view{db: r.snapshot.snapshot.Reader()}, state: r.shardState, watermarkMs: r.shardState.RequestWatermarkMs}
+		entry, err := records.readBackupRecord(key, decoded, value, r.hashRange)
+		if err = records.closeIterator(err); entry == nil || err != nil {
 			return err
 		}
-		entry.NamespaceId, entry.PartitionKey, entry.RequestId = decoded.namespaceID, decoded.suffix, decoded.name
 		response.RecordCount++
 		return appendEntryField(response, recordsFieldNumber, entry)
 	}
@@ -142,45 +151,6 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 func fillBackupRow(row *wire.BackupRow, key dataKey, stored layout.Row) {
 	row.NamespaceId, row.PartitionKey, row.SortKey = key.namespaceID, key.name, key.suffix
 	row.Value, row.Version, row.ExpiresAtMs, row.IsHashExpiry = stored.Value, stored.Version, stored.ExpiresAtMs, stored.IsHashExpiry
-}
-
-// readRecord returns the fields of a backup's record that are not in its key.
-func (r *RangeReader) readRecord(key, value []byte) (*wire.BackupRecord, error) {
-	stored, err := decodeRecord(value)
-	if err != nil {
-		return nil, engine.MarkCorruption(err)
-	}
-	if err := stored.loadSharedResult(key, r.getRecord); err != nil {
-		return nil, err
-	}
-	entry := &wire.BackupRecord{
-		Fence: stored.isFence, OperationType: stored.operationType, Digest: stored.digest.weak, StrongDigest: stored.digest.getStrong(), Result: stored.result,
-	}
-	if !stored.isDetached {
-		return entry, nil
-	}
-	entry.ResultEndMs = stored.getResultSegment().getEndMs()
-	whole, err := r.getRecord(stored.encodeResultKey(key))
-	if whole != nil {
-		entry.Result = whole.result
-	}
-	return entry, err
-}
-
-// getRecord returns the record at key, or nil.
-func (r *RangeReader) getRecord(key []byte) (*record, error) {
-	encoded, closer, err := r.snapshot.snapshot.Reader().Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer closer.Close()
-	stored, err := decodeRecord(encoded)
-	if err != nil {
-		return nil, engine.MarkCorruption(err)
-	}
-	return stored, nil
 }
 
 func appendEntryField(response *wire.ReadRangeResponse, number protowire.Number, entry marshaler) error {

@@ -130,7 +130,7 @@ func (r *SnapshotReceiver) validateEntry(key, value []byte) (segment, error) {
 	case decoded.segment == rowSegment:
 		_, err = layout.DecodeStoredRow(key, value)
 	default:
-		_, err = decodeRecord(value)
+		_, err = decodeRecord(key, value)
 	}
 	return decoded.segment, err
 }

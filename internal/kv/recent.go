@@ -26,12 +26,46 @@ type recentIDs struct {
 	sets  *[recentSetCount][recentIDsPerSet]uint64
 }
 
+// trackRequestID must be called for each id that the batch records. It reports whether id certainly had no record.
+func (b *Batch) trackRequestID(id requestID) (isNew bool, err error) {
+	if err := b.loadRecentIDs(); err != nil {
+		return false, err
+	}
+	isNew = b.shard.recentIDs.add(id)
+	// A split later in the batch copies the state, so this cannot wait for the commit.
+	b.state.RequestIdEndMs = b.shard.recentIDs.endMs
+	return isNew, nil
+}
+
+// trackUnknownRequestID is trackRequestID for a keyed record from a backup, whose ID has a time of at most maxTimeMs.
+func (b *Batch) trackUnknownRequestID(maxTimeMs uint64) error {
+	if err := b.loadRecentIDs(); err != nil {
+		return err
+	}
+	recent := b.shard.recentIDs
+	recent.floorMs = max(recent.floorMs, maxTimeMs+1)
+	recent.endMs = max(recent.endMs, recent.floorMs)
+	b.state.RequestIdEndMs = recent.endMs
+	return nil
+}
+
+func (b *Batch) loadRecentIDs() error {
+	if b.shard.recentIDs != nil {
+		return nil
+	}
+	segments, err := listSegments(b.view.db, b.state.Shard.HashRange)
+	if err == nil {
+		b.shard.recentIDs = newRecentIDs(segments, b.state.RequestIdEndMs)
+	}
+	return err
+}
+
 // newRecentIDs returns an empty set whose floor is above every stored record of the shard. endMs is the
 // state's RequestIdEndMs. Without it every write seeks its record until the latest stored hour ends.
 func newRecentIDs(stored []segment, endMs uint64) *recentIDs {
 	var floorMs uint64
 	for _, current := range stored {
-		if current.table == tableNativeRecords || current.table == tableTimedRecords {
+		if current.isHourly() && current.holdsRequestRecords() {
 			floorMs = max(floorMs, current.getEndMs())
 		}
 	}

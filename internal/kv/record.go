@@ -28,18 +28,30 @@ type record struct {
 	operationType wire.OperationType
 	digest        requestDigest
 	result        *wire.Result
-	// isDetached means that result is redacted, and that resultHour of tableOpaqueResults has the whole one until it expires.
+	// isDetached means that result is redacted, and that the results table has the whole one until resultHour expires.
 	isDetached bool
+	// resultHour is stored only if isDetached.
 	resultHour uint32
 	// isShared means that the value of result is the checksum of a shared result.
 	isShared bool
+	// owner is set in a keyed record whose result has user data, and in a purge mark.
+	owner resultOwner
 }
 
 func (r *record) isApplied() bool {
-	return !r.isFence && (r.result.Code == wire.CodeOK || r.result.Code == wire.CodeResultExpired)
+	return !r.isFence && (r.result.GetCode() == wire.CodeOK || r.result.Code == wire.CodeResultExpired)
 }
 
-func (r *record) appendEncoding(buffer []byte) ([]byte, error) {
+// getRank orders the records of several spellings of one ID: a write that was applied, then a failure, then a fence.
+func (r *record) getRank() uint64 {
+	return encodeFlag(r.isApplied(), 2) | encodeFlag(!r.isFence, 1)
+}
+
+// appendEncoding appends the value of the record at key.
+func (r *record) appendEncoding(buffer, key []byte) ([]byte, error) {
+	if (segment{table: key[0]}).isKeyed() {
+		return r.appendKeyedEncoding(buffer, key)
+	}
 	if r.isFence {
 		return append(buffer, recordFlagFence), nil
 	}
@@ -61,8 +73,11 @@ func (r *record) appendEncoding(buffer []byte) ([]byte, error) {
 	return buffer, err
 }
 
-// decodeRecord returns a record that does not alias encoded.
-func decodeRecord(encoded []byte) (*record, error) {
+// decodeRecord returns the record at key, which does not alias encoded.
+func decodeRecord(key, encoded []byte) (*record, error) {
+	if (segment{table: key[0]}).isKeyed() {
+		return decodeKeyedRecord(key, encoded)
+	}
 	if len(encoded) == 1 && encoded[0] == recordFlagFence {
 		return &record{isFence: true}, nil
 	}
@@ -95,11 +110,11 @@ func decodeRecord(encoded []byte) (*record, error) {
 }
 
 // newOutcomeResult returns the result of a lookup or resolve that found stored, which may be nil.
-func newOutcomeResult(stored *record) *wire.Result {
+func newOutcomeResult(id requestID, stored *record) *wire.Result {
 	outcome := &wire.RequestOutcome{Final: stored != nil}
 	if stored != nil && !stored.isFence {
 		outcome.Applied = stored.isApplied()
-		outcome.Result = stored.result
+		outcome.Result = stored.getClientResult(id)
 		outcome.OperationType = stored.operationType
 	}
 	return &wire.Result{Detail: &wire.ResultDetail{Outcome: outcome}}

@@ -3,12 +3,14 @@ package kv
 import (
 	"bytes"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/kiwave/kvgate/internal/kv/engine"
 	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// The records that wire.EntryVersion1 wrote are converted through the log, so every replica has the same
+// The permanent records of earlier entry versions are converted through the log, so every replica has the same
 // ones at each index. One step ends at either limit.
 const (
 	maxMigratedRecords    = 500
@@ -54,13 +56,13 @@ func (b *Batch) copyHexadecimalRecords(hour segment) error {
 		if err != nil || !wire.IsHexadecimal(decoded.name) {
 			return true, err
 		}
-		return true, b.recordResult(append(opaqueRecordSegment.appendPrefix(nil), key[1+hourBytes:]...), stored, b.state.TimeMs)
+		return true, b.addLegacyRecord(append(opaqueRecordSegment.appendPrefix(nil), key[1+hourBytes:]...), stored, b.state.TimeMs)
 	})
 	return err
 }
 
-// migrateRecords detaches the results of the next opaque records. Their age is unknown, so they are kept as
-// long as those of new writes.
+// migrateRecords converts the next legacy records of opaque IDs. Before wire.RuleKeyedRecords it only detaches their
+// results, whose age is unknown, so they are kept as long as those of new writes.
 func (b *Batch) migrateRecords() (err error) {
 	cursor := b.state.RecordMigrationCursor
 	if len(cursor) == 0 {
@@ -70,16 +72,35 @@ func (b *Batch) migrateRecords() (err error) {
 	if bytes.Compare(cursor, lower) > 0 {
 		lower = cursor
 	}
+	isKeyed := wire.RuleKeyedRecords.IsActive(b.state.EntryVersion)
 	recordCount, valueBytes := 0, 0
 	b.state.RecordMigrationCursor, err = b.visitRecords(lower, upper, func(key []byte, stored *record) (_ bool, err error) {
-		recordCount, valueBytes = recordCount+1, valueBytes+len(stored.result.GetValue())
-		if !stored.isDetached && hasUserData(stored.result) {
-			err = b.recordResult(key, stored, b.state.TimeMs)
+		if isKeyed {
+			err = b.addConvertedRecord(key, stored)
+		} else if !stored.isDetached && hasUserData(stored.result) {
+			err = b.addLegacyRecord(key, stored, b.state.TimeMs)
 		}
+		recordCount++
+		valueBytes += len(stored.result.GetValue())
 		return recordCount < maxMigratedRecords && valueBytes < maxMigratedValueBytes, err
 	})
-	b.hasMigratedRecords = len(b.state.RecordMigrationCursor) == 0
+	if len(b.state.RecordMigrationCursor) == 0 {
+		b.compactedPrefixes = append(b.compactedPrefixes, opaqueRecordSegment.appendPrefix(nil))
+		if isKeyed {
+			b.convertedRange = b.state.Shard.HashRange
+		}
+	}
 	return err
+}
+
+// writeConvertedDeletion deletes the legacy records of opaque IDs, if the batch has converted the last one.
+func (b *Batch) writeConvertedDeletion(batch *pebble.Batch) error {
+	if b.convertedRange == nil {
+		return nil
+	}
+	b.shard.hasDeletedLegacyRecords.Store(true)
+	lower, upper := opaqueRecordSegment.getBounds(b.convertedRange)
+	return batch.DeleteRange(lower, upper, nil)
 }
 
 // visitRecords calls visit, which may add records, for each one from lower up to but excluding upper. If

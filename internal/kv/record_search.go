@@ -9,19 +9,6 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// findRecord returns the record of id, whose own spelling has key, or nil. It has its whole result unless that
-// has expired at watermarkMs. digest is that of the operation which is retried, if there is one.
-func (v *view) findRecord(id requestID, key []byte, digest requestDigest, watermarkMs uint64) (*record, error) {
-	if id.ignoresCase {
-		return v.findRecordOfAnySpelling(id, key, digest)
-	}
-	stored, err := v.getRecord(key)
-	if err != nil || stored == nil || !stored.isDetached {
-		return stored, err
-	}
-	return v.attachResult(id, key, stored, watermarkMs)
-}
-
 // findRecordOfAnySpelling chooses among several records only if wire.EntryVersion1 wrote them. It prefers
 // the retried operation, then a write that was applied, then a failure to a fence, then the ID's own spelling.
 func (v *view) findRecordOfAnySpelling(id requestID, key []byte, digest requestDigest) (best *record, err error) {
@@ -39,19 +26,15 @@ func (v *view) findRecordOfAnySpelling(id requestID, key []byte, digest requestD
 	}); err != nil {
 		return nil, err
 	}
-	bestRank := -1
+	var bestRank uint64
 	for _, found := range keys {
 		stored, err := v.getRecord(found)
 		if err != nil {
 			return nil, err
 		}
-		rank := 0
-		for _, isPreferred := range []bool{!stored.isFence && stored.digest.matches(digest), stored.isApplied(), !stored.isFence, bytes.Equal(found, key)} {
-			if rank <<= 1; isPreferred {
-				rank++
-			}
-		}
-		if rank > bestRank {
+		isRetried := !stored.isFence && stored.digest.matches(digest)
+		rank := encodeFlag(isRetried, 1<<3) | stored.getRank()<<1 | encodeFlag(bytes.Equal(found, key), 1)
+		if best == nil || rank > bestRank {
 			best, bestRank = stored, rank
 		}
 	}
@@ -78,7 +61,7 @@ func (v *view) seekRecordKey(lower []byte) ([]byte, error) {
 	return iterator.Key(), nil
 }
 
-// A recordSearch finds the records of id, in all its spellings, at the positions from first to last. It
+// A recordSearch finds the legacy records of id, in all its spellings, at the positions from first to last. It
 // skips from each key that it finds to the next one that could match, so it seeks about once per non-empty
 // bucket, and once more for each letter that the ID shares with a neighbor.
 type recordSearch struct {
@@ -93,7 +76,7 @@ func (s recordSearch) run(v *view, visit func(key []byte, decoded dataKey) bool)
 	if s.id.ignoresCase {
 		firstSpelling = appendUpperCase(nil, s.id.raw)
 	}
-	_, upper := s.id.getSegment().getBounds(&wire.HashRange{First: s.first, Last: s.last})
+	_, upper := s.id.getLegacySegment().getBounds(&wire.HashRange{First: s.first, Last: s.last})
 	next := append(s.appendPrefix(nil, s.first), firstSpelling...)
 	for {
 		key, err := v.seekRecordKey(next)
@@ -130,7 +113,7 @@ func (s recordSearch) run(v *view, visit func(key []byte, decoded dataKey) bool)
 
 // appendPrefix appends a record key up to the bytes of its ID.
 func (s recordSearch) appendPrefix(buffer []byte, position uint64) []byte {
-	buffer = binary.BigEndian.AppendUint32(s.id.getSegment().appendPosition(buffer, position), s.namespaceID)
+	buffer = s.id.getLegacySegment().appendNamespace(buffer, position, s.namespaceID)
 	return binary.AppendUvarint(buffer, uint64(len(s.id.raw)))
 }
 

@@ -21,11 +21,7 @@ const secret = "q7Zx1LmV9cKt3RbW8nYd5HfG"
 // upgradeRecords raises the shard to wire.EntryVersion2 and migrates its records.
 func (f *fixture) upgradeRecords() *fixture {
 	f.t.Helper()
-	for isFirst := true; isFirst || len(f.shard.State().RecordMigrationCursor) > 0; isFirst = false {
-		_, err := f.commitCommand(&wire.Command{TimeMs: f.timeMs, EntryVersion: wire.EntryVersion2, MigrateRecords: !isFirst})
-		requireNoError(f.t, err)
-	}
-	return f
+	return f.setEntryVersion(wire.EntryVersion2).migrateAllRecords()
 }
 
 func newIdentifiedIncrement(id string) *wire.Operation {
@@ -122,13 +118,16 @@ func TestHexadecimalIDKeepsItsRecordOfEntryVersion1(t *testing.T) {
 	f.requireApplied(newIdentifiedIncrement(id), wire.CodeResultExpired, "")
 }
 
-// hasFileWith reports whether a file of the store has text.
-func (f *fixture) hasFileWith(text string) bool {
+// hasTableWith reports whether an SSTable of the store has text.
+func (f *fixture) hasTableWith(text string) bool {
 	f.t.Helper()
 	directory := f.fs.PathJoin(testDirectory, databaseDirectoryName)
 	names, err := f.fs.List(directory)
 	requireNoError(f.t, err)
 	for _, name := range names {
+		if !strings.HasSuffix(name, ".sst") {
+			continue
+		}
 		file, err := f.fs.Open(f.fs.PathJoin(directory, name))
 		if err != nil {
 			continue // A compaction has deleted it.
@@ -198,19 +197,19 @@ func TestPurgeRemovesExpiredResultsFromFiles(t *testing.T) {
 		// The other records make the expired one too small a part of its file to trigger an automatic compaction.
 		f.apply(generateOperations(2000, func(index int) *wire.Operation { return withRequestID(newPut("user", "key", ""), formatSortKey(index)) })...)
 		requireNoError(t, f.store.db.Compact(t.Context(), []byte{0}, []byte{math.MaxUint8}, false))
-		if !f.hasFileWith(secret) {
+		if !f.hasTableWith(secret) {
 			t.Fatalf("%s: no file has the value before it expires", name)
 		}
 		f.upgradeRecords().advanceTime(25 * time.Hour)
 		requireNoError(t, f.store.Flush())
 		restarted := f.crash()
-		requireNoError(t, restarted.store.PurgeRecords(t.Context()))
-		if keys, _, err := restarted.store.listPurges(); len(keys) > 0 || err != nil {
+		requireNoError(t, restarted.store.CompactDeletedData(t.Context()))
+		if keys, _, err := restarted.store.listCompactionRequests(); len(keys) > 0 || err != nil {
 			t.Fatalf("%s: purge keys=%x, error=%v, expected none", name, keys, err)
 		}
 		// Close waits for the deletion of obsolete files.
 		requireNoError(t, restarted.store.Close())
-		if restarted.hasFileWith(secret) {
+		if restarted.hasTableWith(secret) {
 			t.Fatalf("%s: a file has the expired value", name)
 		}
 	}

@@ -14,8 +14,7 @@ const strongDigestBytes = 16
 // A requestDigest identifies the effect of a write. It is part of the on-disk format: a new option may contribute only
 // when it is set and the entry version has it, after the present fields.
 type requestDigest struct {
-	// weak is an XXH64, for which collisions are easy to construct. It is all that earlier entry versions, and the releases
-	// that restore a backup of this one, can compare.
+	// weak is an XXH64, for which collisions are easy to construct. It is all that earlier entry versions can compare.
 	weak uint64
 	// strong is a prefix of a SHA-256. It is zero before wire.EntryVersion4.
 	strong [strongDigestBytes]byte
@@ -38,10 +37,14 @@ func (d *requestDigest) getStrong() []byte {
 
 // matches reports whether a record with this digest is that of the operation with retried.
 func (d *requestDigest) matches(retried requestDigest) bool {
-	return d.weak == retried.weak && (d.getStrong() == nil || d.strong == retried.strong)
+	if d.getStrong() == nil {
+		return d.weak == retried.weak
+	}
+	return d.strong == retried.strong
 }
 
-func computeDigest(operation *wire.Operation, entryVersion uint32) (digest requestDigest) {
+// computeDigest leaves out the weak part unless hasWeak is set. A new keyed record does not need it.
+func computeDigest(operation *wire.Operation, entryVersion uint32, hasWeak bool) (digest requestDigest) {
 	var weak xxhash.Digest
 	weak.Reset()
 	strong, hasStrong := sha256.New(), wire.RuleStrongDigest.IsActive(entryVersion)
@@ -52,10 +55,15 @@ func computeDigest(operation *wire.Operation, entryVersion uint32) (digest reque
 			operation = nested[index-1]
 		}
 		options, value := operation.GetOptions(), rediscmd.GetRequestContent(operation, entryVersion)
-		header := appendIntegers(buffer[:0], uint64(operation.Type), encodeFlag(options.GetIfAbsent(), 1)|encodeFlag(options.GetIfPresent(), 2),
+		flags := encodeFlag(options.GetIfAbsent(), 1) | encodeFlag(options.GetIfPresent(), 2) |
+			encodeFlag(options.GetPurge() && wire.RulePurge.IsActive(entryVersion), 4)
+		header := appendIntegers(buffer[:0], uint64(operation.Type), flags,
 			options.GetIfVersion(), options.GetTtlMs(), uint64(options.GetDelta()), uint64(len(operation.SortKey)), uint64(len(value)))
 		for _, part := range [...][]byte{header, operation.SortKey, value} {
-			if addBytes(&weak, part); hasStrong {
+			if hasWeak {
+				addBytes(&weak, part)
+			}
+			if hasStrong {
 				strong.Write(part)
 			}
 		}
@@ -69,7 +77,10 @@ func computeDigest(operation *wire.Operation, entryVersion uint32) (digest reque
 			strong.Write(appendIntegers(buffer[:0], options.GetExpiresAtMs(), options.GetInitialTtlMs(), encodeFlag(options.GetIsHashExpiry(), 1)))
 		}
 	}
-	if digest.weak = weak.Sum64(); hasStrong {
+	if hasWeak {
+		digest.weak = weak.Sum64()
+	}
+	if hasStrong {
 		copy(digest.strong[:], strong.Sum(buffer[:0]))
 	}
 	return digest

@@ -19,7 +19,7 @@ func newCollidingPuts(t *testing.T, id string) (first, second *wire.Operation) {
 	second = first.CloneVT()
 	second.Value[0] = 1
 	binary.LittleEndian.PutUint64(second.Value[32:], 0xb90eab17e1bd4729)
-	if computeDigest(first, wire.EntryVersion3) != computeDigest(second, wire.EntryVersion3) {
+	if computeDigest(first, wire.EntryVersion3, true) != computeDigest(second, wire.EntryVersion3, true) {
 		t.Fatal("the test needs two operations with the same weak digest")
 	}
 	return first, second

@@ -13,6 +13,8 @@ func GetRequiredEntryVersion(operation *wire.Operation) uint32 {
 	switch {
 	case !operation.IsWrite():
 		return version
+	case operation.GetOptions().GetPurge():
+		return wire.RulePurge.GetEntryVersion()
 	case operation.GetOptions().GetIsHashExpiry():
 		return wire.RulePutHashExpiry.GetEntryVersion()
 	case operation.Type == wire.OpSetTTL:

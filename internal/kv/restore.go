@@ -1,10 +1,7 @@
 package kv
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -126,25 +123,7 @@ func (b *Batch) loadEntries(entries *wire.BackupEntries, hashRange *wire.HashRan
 		}
 	}
 	for _, entry := range entries.GetRecords() {
-		id := parseRequestID(entry.RequestId, b.state)
-		if !bytes.Equal(id.raw, entry.RequestId) {
-			// The backup may have a record for each of several spellings, so this one keeps its own.
-			b.state.CanonicalIdStartMs = id.TimeMs + 1
-			id = parseRequestID(entry.RequestId, b.state)
-		}
-		if id.getSegment().isExpired(b.state.RequestWatermarkMs) {
-			continue
-		}
-		b.view.keyBuffer = id.appendRecordKey(b.view.keyBuffer[:0], newPartition(entry.NamespaceId, entry.PartitionKey), b.state.Shard.HashRange)
-		loaded := &record{isFence: entry.Fence, operationType: entry.OperationType, digest: requestDigest{weak: entry.Digest}, result: entry.Result}
-		if wire.RuleStrongDigest.IsActive(b.state.EntryVersion) {
-			loaded.digest = newRequestDigest(entry.Digest, entry.StrongDigest)
-		}
-		// The result expires when it would have in the cluster that recorded it.
-		if err := b.recordResult(b.view.keyBuffer, loaded, min(cmp.Or(entry.ResultEndMs, math.MaxUint64)-1, b.state.TimeMs)); err != nil {
-			return nil, err
-		}
-		if _, err := b.trackRequestID(id); err != nil {
+		if err := b.loadRecord(entry); err != nil {
 			return nil, err
 		}
 	}
@@ -170,8 +149,10 @@ func (b *Batch) checkEntries(entries *wire.BackupEntries, hashRange *wire.HashRa
 		}
 	}
 	for _, entry := range entries.GetRecords() {
-		if !isValidPartition(entry.NamespaceId, entry.PartitionKey) || len(entry.RequestId) == 0 || len(entry.RequestId) > wire.MaxRequestIDBytes {
-			return wire.NewFailure(wire.CodeInvalidArgument, "the record with partition_key=%.100q and request_id=%.100q is invalid", entry.PartitionKey, entry.RequestId)
+		if !b.isValidBackupRecord(entry, hashRange) {
+			return wire.NewFailure(wire.CodeInvalidArgument,
+				"the record with partition_key=%.100q, request_id=%.100q and name=%.32x is invalid at entry_version=%d",
+				entry.PartitionKey, entry.RequestId, entry.Keyed.GetName(), b.state.EntryVersion)
 		}
 	}
 	return nil

@@ -43,7 +43,7 @@ func (f *fixture) requireStep(expected wire.Code, backupID uint64, step *wire.Re
 func (f *fixture) readRange(hashRange *wire.HashRange) *wire.BackupEntries {
 	snapshot := f.shard.NewSnapshot()
 	defer snapshot.Close()
-	reader, err := snapshot.NewRangeReader(&wire.OpenRangeRequest{HashRange: hashRange})
+	reader, err := snapshot.NewRangeReader(&wire.OpenRangeRequest{HashRange: hashRange, AcceptsKeyedRecords: true})
 	requireNoError(f.t, err)
 	entries := &wire.BackupEntries{}
 	for cursor := []byte(nil); ; {

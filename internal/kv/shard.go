@@ -20,6 +20,8 @@ type Shard struct {
 	// deletionWatermarkMs is raised before request records are deleted, whereas state is published
 	// afterwards. Without it, a lookup in between would report an applied write as not applied.
 	deletionWatermarkMs atomic.Uint64
+	// hasDeletedLegacyRecords does the same for the deletion that ends their conversion.
+	hasDeletedLegacyRecords atomic.Bool
 	// commitTimeMs is the replicated time of the newest commit, stored before its rows are visible.
 	commitTimeMs atomic.Uint64
 	// restoreStepCount counts the restore steps that this process has applied, before they are visible.

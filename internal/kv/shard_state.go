@@ -26,6 +26,8 @@ func copyState(state *wire.ShardState) *wire.ShardState {
 		CanonicalIdStartMs:     state.CanonicalIdStartMs,
 		IsCorrupt:              state.IsCorrupt,
 		PendingReconfiguration: state.PendingReconfiguration,
+		LastLegacyRecordHour:   state.LastLegacyRecordHour,
+		RowChecksumCursor:      state.RowChecksumCursor,
 	}
 }
 
@@ -38,6 +40,7 @@ func addStateToChecksum(digest *xxhash.Digest, state *wire.ShardState) error {
 	}
 	replicated := copyState(state)
 	replicated.Shard, replicated.RequestIdEndMs, replicated.IsCorrupt, replicated.PendingReconfiguration = nil, 0, false, nil
+	replicated.RowChecksumCursor = nil
 	// The encoding is deterministic, because a ShardState contains no map.
 	encoded, err := replicated.MarshalVT()
 	if err != nil {

@@ -2,45 +2,39 @@ package kv
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 
 	"github.com/kiwave/kvgate/internal/kv/engine"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// GETEX returns a value without changing it, so every one would store the value again in its request
-// record. A large result is therefore stored once per hour and partition, as a record whose ID is the
-// result's SHA-256. No request has an ID of that length in an hourly table. Being in the same segment as
-// the records that refer to it, it moves and expires with them.
+// GETEX returns a value without changing it, so every one would store the value again in its request record. A large result
+// is therefore stored once per hour and partition, under its SHA-256. It has the hour and the position of the records that
+// refer to it, so it moves and expires with them.
 
 // minSharedResultBytes is the size from which a Redis program's replies are shared.
 const minSharedResultBytes = 1 << 10
 
-// isSharedResult reports whether the key holds a shared result instead of the record of a request.
+// isSharedResult reports whether a legacy key holds a shared result. No request has an ID of that length in an hourly table.
 func (k dataKey) isSharedResult() bool {
-	return k.segment.holdsSharedResults() && len(k.name) == sha256.Size
-}
-
-func (s segment) holdsSharedResults() bool {
-	return s.table == tableNativeRecords || s.table == tableTimedRecords
+	return (k.segment.table == tableNativeRecords || k.segment.table == tableTimedRecords) && len(k.name) == sha256.Size
 }
 
 func encodeSharedResultKey(recordKey, checksum []byte) ([]byte, error) {
 	decoded, err := decodeDataKey(recordKey)
-	key := binary.BigEndian.AppendUint32(decoded.segment.appendPosition(nil, decoded.position), decoded.namespaceID)
-	return append(appendSized(key, checksum), decoded.suffix...), err
+	if decoded.segment.isKeyed() {
+		return append(getKeyedResultSegment(decoded.segment.hour).appendNamespace(nil, decoded.position, decoded.namespaceID), checksum...), err
+	}
+	return append(appendSized(decoded.segment.appendNamespace(nil, decoded.position, decoded.namespaceID), checksum), decoded.suffix...), err
 }
 
-func (b *Batch) isShareable(key []byte, added *record) bool {
-	return added.operationType == wire.OpRedisWrite && len(added.result.GetValue()) >= minSharedResultBytes &&
-		segment{table: key[0]}.holdsSharedResults() && wire.RuleSharedResults.IsActive(b.state.EntryVersion)
+func (r *record) hasLargeReply() bool {
+	return r.operationType == wire.OpRedisWrite && len(r.result.GetValue()) >= minSharedResultBytes
 }
 
-// addSharedRecord is addRecord for a record that isShareable.
-func (b *Batch) addSharedRecord(key []byte, added *record) error {
-	checksum := sha256.Sum256(added.result.Value)
-	sharedKey, err := encodeSharedResultKey(key, checksum[:])
+// addSharedRecord is addRecord for an hourly record that hasLargeReply.
+func (b *Batch) addSharedRecord(key []byte, added *record, checksum []byte) error {
+	sharedKey, err := encodeSharedResultKey(key, checksum)
 	if err != nil {
 		return err
 	}
@@ -51,25 +45,31 @@ func (b *Batch) addSharedRecord(key []byte, added *record) error {
 	if err != nil {
 		return err
 	}
-	return b.addRecord(key, &record{operationType: added.operationType, digest: added.digest, isShared: true, result: &wire.Result{Value: checksum[:]}})
+	reference := *added
+	reference.isShared, reference.result = true, &wire.Result{Value: checksum}
+	return b.addRecord(key, &reference)
 }
 
-// loadSharedResult replaces the checksum in the record at key with the result that it names.
-func (r *record) loadSharedResult(key []byte, getRecord func(key []byte) (*record, error)) error {
-	if !r.isShared {
-		return nil
-	}
-	sharedKey, err := encodeSharedResultKey(key, r.result.Value)
+// decodeWithSharedResult decodes the record at key, and replaces its checksum, if it has one, with the result that this names.
+func (v *view) decodeWithSharedResult(key, encoded []byte) (*record, error) {
+	decoded, err := decodeRecord(key, encoded)
 	if err != nil {
-		return engine.MarkCorruption(err)
+		return nil, engine.MarkCorruption(fmt.Errorf("key=%x: %w", key, err))
 	}
-	shared, err := getRecord(sharedKey)
+	if !decoded.isShared {
+		return decoded, nil
+	}
+	sharedKey, err := encodeSharedResultKey(key, decoded.result.GetValue())
 	if err != nil {
-		return err
+		return nil, engine.MarkCorruption(err)
+	}
+	shared, err := v.getRecord(sharedKey)
+	if err != nil {
+		return nil, err
 	}
 	if shared == nil {
-		return engine.MarkCorruption(fmt.Errorf("key=%x refers to the missing shared result with key=%x", key, sharedKey))
+		return nil, engine.MarkCorruption(fmt.Errorf("key=%x refers to the missing shared result with key=%x", key, sharedKey))
 	}
-	r.result, r.isShared = shared.result, false
-	return nil
+	decoded.result, decoded.isShared = shared.result, false
+	return decoded, nil
 }

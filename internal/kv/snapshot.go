@@ -95,12 +95,17 @@ func addEntryToChecksum(digest *xxhash.Digest, key, value []byte) error {
 	if key[0] == tableRows {
 		value = layout.TrimChecksum(value)
 	} else {
-		stored, err := decodeRecord(value)
+		stored, err := decodeRecord(key, value)
 		if err != nil {
 			return engine.MarkCorruption(fmt.Errorf("key=%x: %w", key, err))
 		}
 		// The wording of a failure may differ between the releases of a rolling upgrade.
-		if code := stored.result.GetCode(); code != wire.CodeOK {
+		if code := stored.result.GetCode(); code != wire.CodeOK && (segment{table: key[0]}).isKeyed() {
+			stored.result = &wire.Result{Code: code}
+			if value, err = stored.appendKeyedEncoding(nil, key); err != nil {
+				return err
+			}
+		} else if code != wire.CodeOK {
 			addIntegers(digest, uint64(code))
 			value = value[:recordHeaderBytes]
 		}

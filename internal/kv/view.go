@@ -2,7 +2,6 @@ package kv
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -15,7 +14,7 @@ import (
 // A view reads one consistent state of the database through one iterator, together with the
 // uncommitted changes of a Batch, if any. It opens the iterator on first use.
 type view struct {
-	db     *pebble.DB
+	db     pebble.Reader
 	cursor storedCursor
 	// buffer is nil outside a Batch, whose iterator is valid while the buffer's counter equals drainCount. Other
 	// views follow a drain of what they read.
@@ -110,11 +109,7 @@ func (v *view) getRecord(key []byte) (*record, error) {
 	if !found {
 		return nil, err
 	}
-	decoded, err := decodeRecord(encoded)
-	if err != nil {
-		return nil, engine.MarkCorruption(fmt.Errorf("key=%x: %w", key, err))
-	}
-	return decoded, decoded.loadSharedResult(key, v.getRecord)
+	return v.decodeWithSharedResult(key, encoded)
 }
 
 // A rowVisitor returns false to end a traversal after its row.

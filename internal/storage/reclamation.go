@@ -105,7 +105,7 @@ func (n *Node) checkSnapshotSpace(chunkBytes int, isNewReplica bool) error {
 	return nil
 }
 
-// runRecordPurge removes the bytes of expired request records, and of old log entries, from the disk.
+// runRecordPurge removes the bytes of expired request records, of purged partitions and of old log entries, from the disk.
 func (n *Node) runRecordPurge() {
 	for n.scope.Sleep(recordPurgeInterval) {
 		// A new segment that did not fit would stop the node.
@@ -115,8 +115,8 @@ func (n *Node) runRecordPurge() {
 			}
 		}
 		// A failed store stops the node by itself, and the next pass repeats the work.
-		if err := n.store.PurgeRecords(n.scope.Context()); err != nil && !n.scope.IsStopped() {
-			n.logger.Warn("purging expired request records failed", "error", err)
+		if err := n.store.CompactDeletedData(n.scope.Context()); err != nil && !n.scope.IsStopped() {
+			n.logger.Warn("compacting expired request records and purged partitions failed", "error", err)
 		}
 	}
 }

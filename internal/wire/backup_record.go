@@ -1,5 +1,8 @@
 package wire
 
+// RoutingHash returns the hash of the row's partition.
+func (x *BackupRow) RoutingHash() uint64 { return PartitionHash(x.PartitionKey) }
+
 // GetHashBounds returns the least and the highest hash that the record's partition can have.
 func (x *BackupRecord) GetHashBounds() (first, last uint64) {
 	if keyed := x.GetKeyed(); keyed != nil {

@@ -59,4 +59,7 @@ const (
 // The rules of entry version 5.
 const (
 	RuleChecksummedState Rule = EntryVersion5 // A replica's checksum covers every replicated field of the ShardState.
+	RuleKeyedRecords     Rule = EntryVersion5 // A request record has a checksum, and keyed digests for its request ID and partition key.
+	RulePurge            Rule = EntryVersion5 // The delete of a partition can also redact its recorded results.
+	RuleOldRowChecksums  Rule = EntryVersion5 // Each replica adds a checksum to the rows that have none.
 )

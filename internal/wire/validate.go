@@ -142,6 +142,9 @@ func validateFields(operation *Operation) *Result {
 	if operation.Options == nil {
 		return nil
 	}
+	if operation.Options.Purge && (operation.Type != OpDeleteRange || len(operation.SortKey) > 0) {
+		return NewFailure(CodeInvalidArgument, "purge is only valid for the delete of a whole partition")
+	}
 	return validateOptions(operation.Type, operation.Options)
 }
 
@@ -197,6 +200,9 @@ func validateAtomicBatch(operations []*Operation) *Result {
 		}
 		if len(operation.PartitionKey) > 0 || len(operation.RequestId) > 0 {
 			return NewFailure(CodeInvalidArgument, "operations[%d] of an atomic batch has its own partition_key or request_id", index)
+		}
+		if operation.GetOptions().GetPurge() {
+			return NewFailure(CodeInvalidArgument, "operations[%d] of an atomic batch has purge, which must be an operation of its own", index)
 		}
 		if failure := validateFields(operation); failure != nil {
 			return NewFailure(failure.Code, "operations[%d]: %s", index, failure.Detail.Message)

@@ -25,18 +25,24 @@ func (r Row) AppendStoredHeader(buffer, key []byte, hasChecksum bool) []byte {
 	}
 	start := len(buffer)
 	buffer = r.AppendHeader(append(buffer, checksumMarker, 0, 0, 0, 0))
-	checksum := crc32.Update(computeChecksum(key, buffer[start+checksumPrefixBytes:]), castagnoliTable, r.Value)
+	checksum := crc32.Update(ComputeChecksum(key, buffer[start+checksumPrefixBytes:]), castagnoliTable, r.Value)
 	binary.BigEndian.PutUint32(buffer[start+1:], checksum)
 	return buffer
 }
 
-func computeChecksum(key, encoded []byte) uint32 {
+// ComputeChecksum returns the CRC-32C of key followed by encoded.
+func ComputeChecksum(key, encoded []byte) uint32 {
 	return crc32.Update(crc32.Checksum(key, castagnoliTable), castagnoliTable, encoded)
+}
+
+// HasChecksum reports whether a stored row has a checksum.
+func HasChecksum(stored []byte) bool {
+	return len(stored) > checksumPrefixBytes && stored[0] == checksumMarker
 }
 
 // TrimChecksum returns the part of a stored row that is equal on all replicas.
 func TrimChecksum(stored []byte) []byte {
-	if len(stored) > checksumPrefixBytes && stored[0] == checksumMarker {
+	if HasChecksum(stored) {
 		return stored[checksumPrefixBytes:]
 	}
 	return stored
@@ -46,7 +52,7 @@ func TrimChecksum(stored []byte) []byte {
 func DecodeStoredRow(key, stored []byte) (Row, error) {
 	encoded := TrimChecksum(stored)
 	if len(encoded) < len(stored) {
-		if actual, expected := computeChecksum(key, encoded), binary.BigEndian.Uint32(stored[1:]); actual != expected {
+		if actual, expected := ComputeChecksum(key, encoded), binary.BigEndian.Uint32(stored[1:]); actual != expected {
 			return Row{}, fmt.Errorf("row has checksum=%#x, expected %#x", actual, expected)
 		}
 	}

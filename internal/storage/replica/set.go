@@ -94,6 +94,7 @@ func (s *Set) Start() {
 		scope.Spawn(s.runRaftWorker)
 	}
 	scope.Spawn(s.runExpiry)
+	scope.Spawn(s.runRowChecksums)
 	scope.Spawn(s.runUsageMonitor)
 }
 
