@@ -15,6 +15,8 @@ func GetRequiredEntryVersion(operation *wire.Operation) uint32 {
 		return version
 	case operation.GetOptions().GetPurge():
 		return wire.RulePurge.GetEntryVersion()
+	case operation.Type == wire.OpAppend:
+		return wire.RuleAppend.GetEntryVersion()
 	case operation.GetOptions().GetIsHashExpiry():
 		return wire.RulePutHashExpiry.GetEntryVersion()
 	case operation.Type == wire.OpSetTTL:

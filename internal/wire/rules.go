@@ -62,4 +62,5 @@ const (
 	RuleKeyedRecords     Rule = EntryVersion5 // A request record has a checksum, and keyed digests for its request ID and partition key.
 	RulePurge            Rule = EntryVersion5 // The delete of a partition can also redact its recorded results.
 	RuleOldRowChecksums  Rule = EntryVersion5 // Each replica adds a checksum to the rows that have none.
+	RuleAppend           Rule = EntryVersion5 // OpAppend exists, and a put that creates such a sort key raises the counter of versions.
 )
