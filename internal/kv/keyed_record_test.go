@@ -30,7 +30,7 @@ func TestPermanentRecordHasStableEncoding(t *testing.T) {
 	f := newFixture(t).setEntryVersion(wire.MaxEntryVersion)
 	f.apply(withRequestID(newPut("user", "key", "value"), "order-7"))
 	entry := f.listEntries(tableKeyedOpaqueRecords)[0]
-	const expected = "263da000000000000000000001d8bf7e0d0dc363a0e552d33ddc5b0e09c81a e959c31500025dd94c21fcf8ea9c1801"
+	const expected = "263da000000000000000000001d8bf7e0d0dc363a0e552903265877753699a b1e059fe0002546e57dbde88d8db1801"
 	if actual := hex.EncodeToString(entry.key) + " " + hex.EncodeToString(entry.encoded); actual != expected {
 		t.Errorf("the record is %s, expected %s", actual, expected)
 	}

@@ -109,8 +109,7 @@ func (r recordReader) findKeyedRecordKeys(id requestID, namespaceID uint32, sear
 	_, upper := records.getBounds(searchRange)
 	var prefix []byte
 	for position := getBucketPosition(searchRange.First, r.state.Shard.HashRange); ; {
-		idDigest := id.computeIDDigest(position)
-		prefix = append(records.appendNamespace(prefix[:0], position, namespaceID), idDigest[:idDigestBytes]...)
+		prefix = id.appendIDDigest(records.appendNamespace(prefix[:0], position, namespaceID), position)
 		key, err := r.seekRecordKey(prefix)
 		for ; err == nil && bytes.HasPrefix(key, prefix); key, err = r.seekRecordKey(layout.GetSuccessor(keys[len(keys)-1])) {
 			if keys = append(keys, bytes.Clone(key)); len(keys) > 1 {

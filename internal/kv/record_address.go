@@ -5,16 +5,17 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // From wire.RuleKeyedRecords on, a record has neither its request ID nor its partition key. Its name is a digest of the ID,
-// keyed by the bucket, and a digest of the partition key, keyed by the ID. Neither depends on the namespace or the
-// cluster, so a backup can carry them anywhere. docs/storage-format.md has the collision probabilities.
+// which a lookup by ID alone searches for, and a digest of the partition key, keyed by the ID. Neither depends on the
+// namespace or the cluster, so a backup can carry them anywhere. docs/storage-format.md has the collision probabilities.
 const (
-	idDigestBytes        = 10
-	partitionDigestBytes = 8
-	recordNameBytes      = idDigestBytes + partitionDigestBytes
+	recordNameBytes     = 18
+	opaqueIDDigestBytes = 10
 	// shortDigestBytes is the length of the operation's digest in a permanent record.
 	shortDigestBytes = 8
 	// digestInputBytes is the size of a stack buffer. A longer input allocates.
@@ -37,9 +38,9 @@ func newRecordAddress(buffer []byte, id requestID, target partition, state *wire
 	if !wire.RuleKeyedRecords.IsActive(state.EntryVersion) {
 		return recordAddress{id: id, target: target, key: id.appendLegacyKey(buffer[:0], target, state.Shard.HashRange)}
 	}
-	name, mask := id.computeRecordName(target)
 	key := id.getKeyedSegment().appendNamespace(buffer[:0], getBucketPosition(target.hash, state.Shard.HashRange), target.namespaceID)
-	return recordAddress{id: id, target: target, key: append(key, name[:]...), isKeyed: true, mask: mask}
+	key, mask := id.appendRecordName(key, target)
+	return recordAddress{id: id, target: target, key: key, isKeyed: true, mask: mask}
 }
 
 func (id requestID) getKeyedSegment() segment {
@@ -53,25 +54,32 @@ func (id requestID) getKeyedSegment() segment {
 	}
 }
 
-// computeIDDigest returns the same value for every spelling of the ID and every hash of a bucket.
-func (id requestID) computeIDDigest(hash uint64) [sha256.Size]byte {
-	var buffer [digestInputBytes]byte
-	spelling := id.raw
+// getCanonicalSpelling returns the same bytes for every spelling of the ID.
+func (id requestID) getCanonicalSpelling() []byte {
 	if id.ignoresCase {
-		spelling = canonicalizeTimedID(spelling)
+		return canonicalizeTimedID(id.raw)
 	}
-	return sha256.Sum256(append(binary.BigEndian.AppendUint16(buffer[:0], uint16(hash/wire.BucketSize)), spelling...))
+	return id.raw
 }
 
-// computeRecordName takes the key of the second digest, and the mask, from bytes that no record stores.
-func (id requestID) computeRecordName(target partition) (name [recordNameBytes]byte, mask [strongDigestBytes]byte) {
-	var buffer [digestInputBytes]byte
-	idDigest := id.computeIDDigest(target.hash)
-	partitionDigest := sha256.Sum256(append(append(buffer[:0], idDigest[sha256.Size/2:]...), target.key...))
-	copy(name[:idDigestBytes], idDigest[:])
-	copy(name[idDigestBytes:], partitionDigest[:])
-	copy(mask[:], partitionDigest[sha256.Size/2:])
-	return name, mask
+// appendIDDigest appends the start of the name of the ID's records in the bucket of hash. An ID that embeds a time is random and
+// has no personal data, so the write path saves a SHA-256 for it. The rest of the name covers the ID again.
+func (id requestID) appendIDDigest(buffer []byte, hash uint64) []byte {
+	if id.Kind != wire.RequestIDOpaque {
+		return binary.BigEndian.AppendUint64(buffer, xxhash.Sum64(id.getCanonicalSpelling()))
+	}
+	var input [digestInputBytes]byte
+	digest := sha256.Sum256(append(binary.BigEndian.AppendUint16(input[:0], uint16(hash/wire.BucketSize)), id.raw...))
+	return append(buffer, digest[:opaqueIDDigestBytes]...)
+}
+
+// appendRecordName also returns a mask, which is a part of the partition's digest that no record stores.
+func (id requestID) appendRecordName(buffer []byte, target partition) (_ []byte, mask [strongDigestBytes]byte) {
+	var input [digestInputBytes]byte
+	digest := sha256.Sum256(append(appendSized(input[:0], id.getCanonicalSpelling()), target.key...))
+	end := len(buffer) + recordNameBytes
+	buffer = id.appendIDDigest(buffer, target.hash)
+	return append(buffer, digest[:end-len(buffer)]...), [strongDigestBytes]byte(digest[sha256.Size-strongDigestBytes:])
 }
 
 // maskDigest returns digest as the record at the address has it.

@@ -124,7 +124,9 @@ func (b *Batch) loadRecord(entry *wire.BackupRecord) error {
 		return b.loadKeyedRecord(entry, loaded)
 	}
 	id := parseRequestID(entry.RequestId, b.state)
-	if !isKeyedShard && !bytes.Equal(id.raw, entry.RequestId) {
+	// Entry version 1 had a record for each spelling of a timed ID, and one keyed record could not hold them all.
+	staysLegacy := !isKeyedShard || id.Kind == wire.RequestIDTimed && len(entry.StrongDigest) == 0
+	if staysLegacy && !bytes.Equal(id.raw, entry.RequestId) {
 		// The backup may have a record for each of several spellings, so this one keeps its own.
 		b.state.CanonicalIdStartMs = id.TimeMs + 1
 		id = parseRequestID(entry.RequestId, b.state)
@@ -135,17 +137,20 @@ func (b *Batch) loadRecord(entry *wire.BackupRecord) error {
 	if wire.RuleStrongDigest.IsActive(b.state.EntryVersion) {
 		loaded.digest = newRequestDigest(entry.Digest, entry.StrongDigest)
 	}
-	address := newRecordAddress(b.view.keyBuffer, id, newPartition(entry.NamespaceId, entry.PartitionKey), b.state)
-	b.view.keyBuffer = address.key
 	if _, err := b.trackRequestID(id); err != nil {
 		return err
 	}
-	if !isKeyedShard {
-		return b.addLegacyRecord(address.key, &loaded, resultTimeMs)
+	target := newPartition(entry.NamespaceId, entry.PartitionKey)
+	if staysLegacy {
+		if isKeyedShard {
+			b.state.LastLegacyRecordHour = max(b.state.LastLegacyRecordHour, getHour(id.TimeMs))
+		}
+		return b.addLegacyRecord(id.appendLegacyKey(nil, target, b.state.Shard.HashRange), &loaded, resultTimeMs)
 	}
+	address := newRecordAddress(nil, id, target, b.state)
 	loaded.digest = address.maskDigest(loaded.digest)
-	loaded.setOwner(address.target, b.state.LastVersion)
-	return b.addLoadedRecord(address.key, loaded)
+	loaded.setOwner(target, b.state.LastVersion)
+	return b.addKeyedRecord(address.key, loaded)
 }
 
 func (b *Batch) loadKeyedRecord(entry *wire.BackupRecord, loaded record) error {
@@ -169,14 +174,9 @@ func (b *Batch) loadKeyedRecord(entry *wire.BackupRecord, loaded record) error {
 	} else {
 		loaded.redact()
 	}
-	key := records.appendNamespace(nil, getBucketPosition(hash, b.state.Shard.HashRange), entry.NamespaceId)
-	return b.addLoadedRecord(append(key, keyed.Name...), loaded)
-}
-
-// addLoadedRecord is addKeyedRecord. Entry version 1 had a record for each spelling of a timed ID, and these now share
-// one key, which keeps the record of the highest rank.
-func (b *Batch) addLoadedRecord(key []byte, loaded record) error {
-	if key[0] == tableKeyedTimedRecords {
+	key := append(records.appendNamespace(nil, getBucketPosition(hash, b.state.Shard.HashRange), entry.NamespaceId), keyed.Name...)
+	// The backup gave one name to the legacy records of all spellings of an ID.
+	if id.Kind == wire.RequestIDTimed && (entry.Fence || keyed.IsWeakDigest) {
 		if existing, err := b.view.getRecord(key); err != nil || existing != nil && existing.getRank() > loaded.getRank() {
 			return err
 		}

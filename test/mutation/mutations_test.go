@@ -31,7 +31,7 @@ var (
 			{"internal/storage/read.go", "case read.superseded || !read.leadership.IsQuorum(read.confirmed):", "case read.superseded:"},
 		}},
 		{"skip_request_record", []history.Promise{history.PromiseAtMostOnce}, []substitution{{
-			"internal/kv/request.go", "return result, b.recordResult(key, ", "return result, func(*record, uint64) error { return nil }(",
+			"internal/kv/request.go", "return result, b.recordResult(&address, operation, result)", "return result, nil",
 		}}},
 		{"vote_below_floor", lostWritePromises, []substitution{{
 			"internal/storage/replica/election.go", "return !r.isBelowFloor() || !isLogBefore(candidate, r.floor), nil", "return true, nil",
@@ -52,7 +52,7 @@ var (
 			"client/retry.go", "state.isUncertain = state.isUncertain || isLost", "",
 		}}},
 		{"resolve_without_fence", []history.Promise{history.PromiseLookup}, []substitution{{
-			"internal/kv/request.go", "err = b.addRecord(key, stored)", "",
+			"internal/kv/request.go", "err = b.addRecord(address.key, stored)", "",
 		}}},
 		{"expire_by_leader_clock", []history.Promise{history.PromiseTTL}, []substitution{{
 			"internal/storage/replica/replicated_time.go", "clocks[len(clocks)-2]", "now.WallMs",
@@ -76,8 +76,8 @@ var (
 			{"internal/kv/buffered_commit.go", "err = call.Shard.buffer.DrainGroup(call.Hash)", ""}, bypassCacheInWrites,
 		}},
 		{"skip_record_of_redis_write", []history.Promise{history.PromiseAtMostOnce}, []substitution{{
-			"internal/kv/request.go", "stored, err := b.findRecord(id, key, digest)",
-			"stored, err := b.findRecord(id, key, digest); if operation.IsRedis() { stored = nil }",
+			"internal/kv/request.go", "stored, err := b.findRecord(&address, operation)",
+			"stored, err := b.findRecord(&address, operation); if operation.IsRedis() { stored = nil }",
 		}}},
 		{"apply_part_of_atomic_batch", []history.Promise{history.PromiseLinearizability}, []substitution{{
 			"internal/kv/mutation.go", "b.undoChanges(saved)\n\t\t\tfailure :=", "_ = b.keepChanges()\n\t\t\tfailure :=",

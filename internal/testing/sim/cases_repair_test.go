@@ -32,6 +32,18 @@ func alterStoredValue(t *testing.T, disk *sim.DiskImage, value []byte) {
 	replaceStoredRow(t, disk, value, func(stored []byte) []byte { return layout.TrimChecksum(zeroValue(stored, value)) })
 }
 
+// alterLeadersValue writes a value, zeroes it on a node in a way that passes its files' checksums, and makes that node the leader.
+func (s *scenario) alterLeadersValue(name string) client.Key {
+	key := client.Key{Partition: "altered"}
+	s.requireNoError(s.putValue(key, 100))
+	s.putValues(20, 16<<10, 10*time.Millisecond)
+	s.Crash(name)
+	alterStoredValue(s.t, s.Disk(name), s.acknowledged[key])
+	s.Restart(name)
+	s.TransferLeadership(1, name)
+	return key
+}
+
 func zeroValue(stored, value []byte) []byte {
 	return bytes.Replace(stored, value, make([]byte, len(value)), 1)
 }
@@ -93,20 +105,31 @@ func TestPeriodicChecksumRebuildsDivergentReplica(t *testing.T) {
 }
 
 func TestDamagedRowIsNeverServed(t *testing.T) {
-	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
-		key, nodeID := client.Key{Partition: "altered"}, s.requireReport("s0").Node.Id
-		s.requireNoError(s.putValue(key, 100))
-		s.putValues(20, 16<<10, 10*time.Millisecond)
-		s.Crash("s0")
-		replaceStoredRow(t, s.Disk("s0"), s.acknowledged[key], func(stored []byte) []byte { return zeroValue(stored, s.acknowledged[key]) })
-		s.Restart("s0")
-		s.TransferLeadership(1, "s0")
-		if result, err := s.Execute("s0", &wire.Operation{Type: wire.OpGet, PartitionKey: []byte(key.Partition)}); err == nil && result.Code == wire.CodeOK {
-			t.Fatalf("the damaged replica returned result=%v", result)
-		}
-		s.waitForRejoin("s0", nodeID)
-		s.forEachLeader(s.verifyValues)
-	})
+	t.Parallel()
+	// A row of entry version 3 gets its checksum after the upgrade.
+	for _, entryVersion := range []uint32{wire.EntryVersion3, wire.MaxEntryVersion} {
+		t.Run(fmt.Sprint("entry_version=", entryVersion), func(t *testing.T) {
+			var nodes releases
+			runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+				key, nodeID := client.Key{Partition: "altered"}, s.requireReport("s0").Node.Id
+				s.requireNoError(s.putValue(key, 100))
+				nodes.upgrade(s, s.StorageNames()...)
+				s.WaitUntil(recoveryTimeout, func() error { return s.checkEntryVersion(wire.MaxEntryVersion) })
+				time.Sleep(10 * time.Second)
+				s.putValues(20, 16<<10, 10*time.Millisecond)
+				s.Crash("s0")
+				replaceStoredRow(t, s.Disk("s0"), s.acknowledged[key], func(stored []byte) []byte { return zeroValue(stored, s.acknowledged[key]) })
+				s.Restart("s0")
+				s.TransferLeadership(1, "s0")
+				result, err := s.Execute("s0", &wire.Operation{Type: wire.OpGet, PartitionKey: []byte(key.Partition)})
+				if err == nil && result.Code == wire.CodeOK {
+					t.Fatalf("the damaged replica returned result=%v", result)
+				}
+				s.waitForRejoin("s0", nodeID)
+				s.forEachLeader(s.verifyValues)
+			}, nodes.configureFrom(entryVersion))
+		})
+	}
 }
 
 // waitForRejoin requires a node to have a new identity, and its former data to be kept in quarantine.
