@@ -29,6 +29,7 @@ type RangeReader struct {
 	snapshot  Snapshot
 	segments  []segment
 	hashRange *wire.HashRange
+	filter    deadRowFilter
 	// shardState is the snapshot's own.
 	shardState          *wire.ShardState
 	acceptsKeyedRecords bool
@@ -65,6 +66,8 @@ func (s *Snapshot) NewRangeReader(request *wire.OpenRangeRequest) (*RangeReader,
 		snapshot: *s, segments: []segment{rowSegment}, hashRange: hashRange, shardState: s.state, acceptsKeyedRecords: request.AcceptsKeyedRecords,
 	}
 	reader.snapshot.state = &wire.ShardState{Shard: &wire.ShardDescriptor{HashRange: positions}, TimeMs: s.state.TimeMs}
+	reader.snapshot.state.HashHeaderNamespaces = s.state.HashHeaderNamespaces
+	reader.filter = deadRowFilter{reader: s.snapshot.Reader(), state: reader.snapshot.state}
 	var err error
 	if !request.RowsOnly {
 		reader.segments, err = listSegments(s.snapshot.Reader(), positions)
@@ -120,13 +123,16 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 	switch {
 	case err != nil:
 		return engine.MarkCorruption(err)
-	case decoded.namespaceID == stagingNamespaceID:
+	case decoded.namespaceID == stagingNamespaceID || decoded.segment == rowSegment && isAuxiliaryKey(key):
 	case decoded.segment == rowSegment && r.RefusesLists && wire.IsListNamespace(decoded.namespaceID):
 		response.Failure = wire.NewFailure(wire.CodeInvalidArgument, "the cluster has Redis lists, which the calling release does not know; upgrade the kvgate executable")
 	case decoded.segment == rowSegment && r.hashRange.Contains(decoded.position):
 		stored, err := layout.DecodeRow(layout.TrimChecksum(value)) // visitEntries has verified it.
 		if err != nil {
 			return engine.MarkCorruption(err)
+		}
+		if stored, err = r.filter.resolveRow(key, stored); err != nil {
+			return err
 		}
 		fillBackupRow(scratch, decoded, stored)
 		response.RowCount++

@@ -118,7 +118,8 @@ func (b *Batch) loadEntries(entries *wire.BackupEntries, hashRange *wire.HashRan
 	}
 	for _, entry := range entries.GetRows() {
 		loaded := layout.Row{Version: entry.Version, ExpiresAtMs: entry.ExpiresAtMs, Value: entry.Value}
-		if loaded.IsHashExpiry = entry.IsHashExpiry && wire.RuleHashExpiryMark.IsActive(b.state.EntryVersion); loaded.IsLive(b.state.TimeMs) {
+		loaded.IsHashExpiry = entry.IsHashExpiry && entry.ExpiresAtMs != 0 && wire.RuleHashExpiryMark.IsActive(b.state.EntryVersion)
+		if loaded.IsLive(b.state.TimeMs) {
 			b.view.pendingRows.setRow(newPartition(entry.NamespaceId, entry.PartitionKey).encodeRowKey(entry.SortKey), loaded)
 		}
 	}
@@ -136,6 +137,8 @@ func (b *Batch) checkEntries(entries *wire.BackupEntries, hashRange *wire.HashRa
 	}
 	for _, entry := range entries.GetRows() {
 		sortKey := entry.SortKey
+		isAuxiliary := wire.RuleHashHeader.IsActive(b.state.EntryVersion) && wire.IsListNamespace(entry.NamespaceId) &&
+			isAuxiliaryKey(newPartition(entry.NamespaceId, entry.PartitionKey).encodeRowKey(sortKey))
 		if wire.RuleLists.IsActive(b.state.EntryVersion) && wire.IsListNamespace(entry.NamespaceId) {
 			// The position of an element does not count toward the limit.
 			if decoded := rediscmd.DecodeListRowKey(entry.PartitionKey, sortKey); decoded.IsElement {
@@ -143,7 +146,7 @@ func (b *Batch) checkEntries(entries *wire.BackupEntries, hashRange *wire.HashRa
 			}
 		}
 		if !isValidPartition(entry.NamespaceId, entry.PartitionKey) || len(sortKey) > wire.MaxKeyBytes || len(entry.Value) > wire.MaxValueBytes ||
-			entry.Version == 0 || entry.Version > b.state.LastVersion {
+			entry.Version == 0 || entry.Version > b.state.LastVersion || isAuxiliary {
 			return wire.NewFailure(wire.CodeInvalidArgument, "the row with partition_key=%.100q, sort_key=%.100q and version=%d is invalid",
 				entry.PartitionKey, entry.SortKey, entry.Version)
 		}

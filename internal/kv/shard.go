@@ -24,6 +24,8 @@ type Shard struct {
 	hasDeletedLegacyRecords atomic.Bool
 	// commitTimeMs is the replicated time of the newest commit, stored before its rows are visible.
 	commitTimeMs atomic.Uint64
+	// hashHeaderNamespaces is that field of the state, raised before a header is visible.
+	hashHeaderNamespaces atomic.Uint64
 	// restoreStepCount counts the restore steps that this process has applied, before they are visible.
 	restoreStepCount atomic.Uint64
 	// reclaimedBytes counts the values that DeleteExpired has deleted.
@@ -46,6 +48,7 @@ type Shard struct {
 func (s *Store) newShard(state *wire.ShardState) *Shard {
 	shard := &Shard{store: s, cache: s.rowCache.NewShard(), buffer: s.engine.NewWriteBuffer()}
 	shard.valueChanges.initialIndex = state.AppliedIndex
+	shard.hashHeaderNamespaces.Store(state.HashHeaderNamespaces)
 	shard.state.Store(state)
 	return shard
 }
@@ -76,7 +79,7 @@ func (s *Store) CreateShards(states []*wire.ShardState) ([]*Shard, error) {
 			if err := writeMessage(batch, encodeStateKey(state.Shard.ShardId), state); err != nil {
 				return err
 			}
-			if err := s.raiseFormatVersion(state); err != nil {
+			if err := s.raiseFormatVersion(getFormatVersion(state)); err != nil {
 				return err
 			}
 			existing = append(existing, state)
@@ -106,9 +109,6 @@ func (s *Store) DestroyShard(shard *Shard, tombstone *wire.Tombstone) error {
 		}
 		return s.deleteShard(batch, shard)
 	})
-	if err == nil && shard != nil {
-		err = s.setPartialEntry(tombstone.ShardId, false)
-	}
 	if err != nil {
 		return fmt.Errorf("destroy replica_id=%d of shard_id=%d: %w", tombstone.ReplicaId, tombstone.ShardId, err)
 	}

@@ -28,6 +28,9 @@ func copyState(state *wire.ShardState) *wire.ShardState {
 		PendingReconfiguration: state.PendingReconfiguration,
 		LastLegacyRecordHour:   state.LastLegacyRecordHour,
 		RowChecksumCursor:      state.RowChecksumCursor,
+		HashHeaderNamespaces:   state.HashHeaderNamespaces,
+		WatchNamespaces:        state.WatchNamespaces,
+		WatchEndMs:             state.WatchEndMs,
 	}
 }
 

@@ -62,5 +62,6 @@ const (
 	RuleKeyedRecords     Rule = EntryVersion5 // A request record has a checksum, and keyed digests for its request ID and partition key.
 	RulePurge            Rule = EntryVersion5 // The delete of a partition can also redact its recorded results.
 	RuleOldRowChecksums  Rule = EntryVersion5 // Each replica adds a checksum to the rows that have none.
+	RuleHashHeader       Rule = EntryVersion5 // EXPIRE and PERSIST of a Redis hash write its header, and none of its fields.
 	RuleAppend           Rule = EntryVersion5 // OpAppend exists, and a put that creates such a sort key raises the counter of versions.
 )
