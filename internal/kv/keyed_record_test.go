@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -177,7 +178,7 @@ func TestEveryFlippedBitOfKeyedRecordIsDetected(t *testing.T) {
 			t.Fatalf("table=%#x is empty", table)
 		}
 		for _, entry := range entries {
-			joined := append(entry.key, entry.encoded...)
+			joined := slices.Concat(entry.key, entry.encoded)
 			for bit := range 8 * len(joined) {
 				joined[bit/8] ^= 1 << (bit % 8)
 				if decoded, err := decodeKeyedRecord(joined[:len(entry.key)], joined[len(entry.key):]); err == nil {

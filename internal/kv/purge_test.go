@@ -138,7 +138,7 @@ func TestPurgeRedactsEarlierResultsOfItsPartition(t *testing.T) {
 
 // While two clocks disagree, the later one admits IDs of any later hour.
 func TestPurgeCoversIDsOfWrongClock(t *testing.T) {
-	f, laterMs := newFixture(t), uint64(startTimeMs+1000*hourMs)
+	f, laterMs := newFixture(t), startTimeMs+1000*hourMs
 	increment := newIdentifiedIncrement(newTimedID(laterMs, 1))
 	command := f.newCommand(increment)
 	command.EntryVersion, command.LaterClockMs = wire.MaxEntryVersion, laterMs
