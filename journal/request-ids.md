@@ -5,6 +5,8 @@
 A write with a request ID needs a record that commits with it, moves with its shard and expires cheaply. The record must also be
 found from the ID alone, although a shard is a range of partition hashes and only native IDs contain one.
 
+[erasure.md](erasure.md) has the later change from IDs and keys to digests of them.
+
 ## Finding a record by ID
 
 Only the last option was built.

@@ -28,8 +28,9 @@ func newLookupCommand() *cobra.Command {
 		Short: "Show whether a write was applied",
 		Long: "Show the outcome of the write with REQUEST_ID. \"not_applied\" may still change unless it is\n" +
 			"final; --resolve makes it final by preventing the write from ever applying.",
-		Example: "  kvgate lookup order-1187\n  kvgate lookup order-1187 user:42 --resolve",
-		Args:    expectArguments(1, 2),
+		Example: `  kvgate lookup "$order_uuid_v7"
+  kvgate lookup "$order_uuid_v7" user:42 --resolve`,
+		Args: expectArguments(1, 2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			var partition string
 			if len(arguments) == 2 {

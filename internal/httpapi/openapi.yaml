@@ -282,6 +282,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/all"
+        - $ref: "#/components/parameters/purge"
         - $ref: "#/components/parameters/idempotencyKey"
       responses:
         "200":
@@ -498,6 +499,11 @@ components:
       name: all
       in: query
       description: The whole partition.
+      schema: {type: boolean}
+    purge:
+      name: purge
+      in: query
+      description: With `all`, also removes the values from the recorded results of the partition's writes.
       schema: {type: boolean}
     lookupPartitionKey:
       name: partition_key
@@ -816,6 +822,7 @@ components:
         reverse: {type: boolean}
         cursor: {type: string}
         all: {type: boolean}
+        purge: {type: boolean}
         operations: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Operation"}}
     BatchResults:
       type: object

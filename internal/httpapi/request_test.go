@@ -75,6 +75,8 @@ func TestInvalidRequestsAreNotExecuted(t *testing.T) {
 		{"DELETE /v1/kv/n/p?prefix=", "", "prefix"},
 		{"DELETE /v1/kv/n/p?all=false", "", "all=false"},
 		{"DELETE /v1/kv/n/p?all=1", "", `all="1"`},
+		{"DELETE /v1/kv/n/p?prefix=a&purge=true", "", "purge"},
+		{"DELETE /v1/kv/n/p/s?purge=true", "", "purge"},
 		{"DELETE /v1/kv/n/p?all=true&prefix=a", "", "contradicts"},
 		{"DELETE /v1/kv/n/p/?all=true", "", "all=true"},
 		{"DELETE /v1/kv/n/p?all=true", `If-Match: "1"`, "If-Match"},

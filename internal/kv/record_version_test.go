@@ -187,7 +187,7 @@ func TestResultOfOpaqueIDExpiresEverywhere(t *testing.T) {
 	}
 }
 
-func TestPurgeRemovesExpiredResultsFromFiles(t *testing.T) {
+func TestCompactionRemovesExpiredResultsFromFiles(t *testing.T) {
 	for name, id := range map[string]string{"opaque": "order-7", "migrated": "order-7", "UUID": newTimedID(startTimeMs, 1)} {
 		f := newFixture(t)
 		if name != "migrated" {

@@ -138,6 +138,15 @@ func (c contractClient) checkRanges() {
 	c.expectResponse("200", "PUT "+partition+"/later", "v")
 	c.expectResponse("200", "DELETE "+partition+"?all=true", "", "Idempotency-Key: range")
 	c.expectEqual("sort keys", c.listSortKeys(partition+"?limit=1"), []string{"later"})
+
+	purgeInBatch := `{"namespace":"default","operations":[{"op":"delete_range","partition_key":"ranges","all":true,"purge":true}]}`
+	for index, purge := range [][2]string{{"DELETE " + partition + "?all=true&purge=true", ""}, {"POST /v1/batch", purgeInBatch}} {
+		header := "Idempotency-Key: purged-" + strconv.Itoa(index)
+		c.expectResponse("200", "POST "+partition+"/count?increment=1", "", header)
+		c.expectResponse("200", purge[0], purge[1])
+		c.expectResponse("410 result_expired", "POST "+partition+"/count?increment=1", "", header)
+		c.expectResponse("404 not_found", "GET "+partition+"/count", "")
+	}
 }
 
 func (c contractClient) checkBatch() {

@@ -266,9 +266,19 @@ func TestRestoreLoadsShardWithTheMarkOfAnEarlierOne(t *testing.T) {
 	for _, entryVersion := range []uint32{wire.EntryVersion3, wire.EntryVersion4} {
 		t.Run(fmt.Sprint("entry_version=", entryVersion), func(t *testing.T) {
 			runScenario(t, sim.Options{ShardCount: 2}, func(t *testing.T, s *scenario) {
-				tuesday := s.writeOtherBackup(putSmallValues)
+				// These entry versions cannot load the request records of the source's.
+				putWithoutRecords := func(source *scenario) {
+					for range 8 {
+						key := source.getUnusedKey()
+						put := &wire.Operation{Type: wire.OpPut, PartitionKey: []byte(key.Partition), SortKey: []byte(key.Sort), Value: []byte("value")}
+						_, err := source.Execute(source.FindLeader(1), put)
+						s.requireNoError(err)
+						s.acknowledged[key] = put.Value
+					}
+				}
+				tuesday := s.writeOtherBackup(putWithoutRecords)
 				clear(s.acknowledged)
-				monday := s.writeOtherBackup(putSmallValues)
+				monday := s.writeOtherBackup(putWithoutRecords)
 				s.requireNoError(s.restoreFrom(monday, backup.RestoreOptions{}))
 				s.requireNoError(s.deleteAcknowledgedKeys())
 				key := s.getUnusedKey()
