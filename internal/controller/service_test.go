@@ -212,7 +212,7 @@ func TestApplyConfigAddsOneRevisionDespiteALostResponse(t *testing.T) {
 		config := &wire.ClusterConfig{Namespaces: []*wire.Namespace{{Name: "chat"}}}
 		request := &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ApplyConfig{ApplyConfig: config}}
 		_, err := c.administerCluster(request)
-		requireErrorText(t, err, "cannot be dropped")
+		requireErrorText(t, err, "kvgate namespace drop")
 		config.Namespaces = append(config.Namespaces, &wire.Namespace{Name: "default"})
 		_, err = c.administerCluster(request)
 		requireNoError(t, err)

@@ -141,6 +141,7 @@ func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [
 		return nil, err
 	}
 	b.state.LastVersion = max(b.state.LastVersion, command.MinLastVersion)
+	b.dropNamespaces(command.DroppedNamespaces)
 	if command.MigrateRecords && b.progress.OperationCount == 0 {
 		if err := b.migrateRecords(); err != nil {
 			return nil, err

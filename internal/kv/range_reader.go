@@ -29,7 +29,9 @@ type RangeReader struct {
 	snapshot  Snapshot
 	segments  []segment
 	hashRange *wire.HashRange
-	filter    deadRowFilter
+	// namespaces is nil, or has the only namespaces to read.
+	namespaces *wire.NamespaceSet
+	filter     deadRowFilter
 	// shardState is the snapshot's own.
 	shardState          *wire.ShardState
 	acceptsKeyedRecords bool
@@ -63,9 +65,11 @@ func (s *Snapshot) NewRangeReader(request *wire.OpenRangeRequest) (*RangeReader,
 		positions.First = max(hashRange.First&^bucketMask, shardRange.First)
 	}
 	reader := &RangeReader{
-		snapshot: *s, segments: []segment{rowSegment}, hashRange: hashRange, shardState: s.state, acceptsKeyedRecords: request.AcceptsKeyedRecords,
+		snapshot: *s, segments: []segment{rowSegment}, hashRange: hashRange, namespaces: request.Namespaces,
+		shardState: s.state, acceptsKeyedRecords: request.AcceptsKeyedRecords,
 	}
 	reader.snapshot.state = &wire.ShardState{Shard: &wire.ShardDescriptor{HashRange: positions}, TimeMs: s.state.TimeMs}
+	reader.snapshot.state.Namespaces = s.state.Namespaces
 	reader.snapshot.state.HashHeaderNamespaces = s.state.HashHeaderNamespaces
 	reader.filter = deadRowFilter{reader: s.snapshot.Reader(), state: reader.snapshot.state}
 	var err error
@@ -123,6 +127,7 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 	switch {
 	case err != nil:
 		return engine.MarkCorruption(err)
+	case r.namespaces != nil && !r.namespaces.Contains(decoded.namespaceID):
 	case decoded.namespaceID == stagingNamespaceID || decoded.segment == rowSegment && isAuxiliaryKey(key):
 	case decoded.segment == rowSegment && r.RefusesLists && wire.IsListNamespace(decoded.namespaceID):
 		response.Failure = wire.NewFailure(wire.CodeInvalidArgument, "the cluster has Redis lists, which the calling release does not know; upgrade the kvgate executable")

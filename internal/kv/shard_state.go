@@ -21,6 +21,8 @@ func copyState(state *wire.ShardState) *wire.ShardState {
 		RequestIdEndMs:         state.RequestIdEndMs,
 		Watches:                state.Watches,
 		Restore:                state.Restore,
+		Namespaces:             state.Namespaces,
+		DropCursor:             state.DropCursor,
 		EntryVersion:           state.EntryVersion,
 		RecordMigrationCursor:  state.RecordMigrationCursor,
 		CanonicalIdStartMs:     state.CanonicalIdStartMs,
@@ -44,6 +46,7 @@ func addStateToChecksum(digest *xxhash.Digest, state *wire.ShardState) error {
 	replicated := copyState(state)
 	replicated.Shard, replicated.RequestIdEndMs, replicated.IsCorrupt, replicated.PendingReconfiguration = nil, 0, false, nil
 	replicated.RowChecksumCursor = nil
+	replicated.DropCursor = nil
 	// The encoding is deterministic, because a ShardState contains no map.
 	encoded, err := replicated.MarshalVT()
 	if err != nil {

@@ -168,8 +168,8 @@ func (s *Snapshot) visitSegment(position *snapshotPosition, remainingBytes *int,
 			return err
 		}
 		*remainingBytes -= resultOverheadBytes + len(iterator.Key()) + len(value)
-		isDead := false
-		if current == rowSegment {
+		isDead := isDroppedKey(s.state, iterator.Key())
+		if current == rowSegment && !isDead {
 			// A second fetch of the value would invalidate the first.
 			var stored layout.Row
 			if stored, err = decodeStoredRow(iterator.Key(), value); err == nil {

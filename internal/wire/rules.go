@@ -58,6 +58,8 @@ const (
 
 // The rules of entry version 5.
 const (
+	RuleNamespaceLifeCycle Rule = EntryVersion5 // A restore loads reserved namespaces, and a command can drop namespaces.
+
 	RuleChecksummedState Rule = EntryVersion5 // A replica's checksum covers every replicated field of the ShardState.
 	RuleKeyedRecords     Rule = EntryVersion5 // A request record has a checksum, and keyed digests for its request ID and partition key.
 	RulePurge            Rule = EntryVersion5 // The delete of a partition can also redact its recorded results.
