@@ -33,8 +33,11 @@ var (
 		allow:  "GET, HEAD, PUT, POST, PATCH, DELETE",
 	}
 	partitionResource = resource{
-		get:    &endpoint{serve: (*exchange).serveScan, parameters: newParameterSet(parameterLimit, parameterPrefix, parameterStart, parameterEnd, parameterReverse, parameterCursor), acceptsRequestID: true},
-		delete: &endpoint{serve: (*exchange).serveDeleteRange, parameters: newParameterSet(parameterAll, parameterPrefix, parameterPurge), acceptsRequestID: true},
+		get: &endpoint{serve: (*exchange).serveScan, parameters: newParameterSet(parameterLimit, parameterPrefix, parameterStart, parameterEnd, parameterReverse, parameterCursor), acceptsRequestID: true},
+		delete: &endpoint{
+			serve: (*exchange).serveDeleteRange, parameters: newParameterSet(parameterAll, parameterPrefix, parameterPurge),
+			acceptsRequestID: true,
+		},
 		post: &endpoint{
 			serve: (*exchange).serveAppend, parameters: newParameterSet(parameterPrefix, parameterTTL), acceptsRequestID: true,
 		},

@@ -27,7 +27,8 @@ func TestShardMatchesModel(t *testing.T) {
 			follower: newEmptyFixture(t).withShard(1, hashRange.First, hashRange.Last),
 			model:    newModel(hashRange),
 		}
-		state.model.entryVersion = drawFrom[uint32](t, "entry_version", wire.MaxEntryVersion, wire.EntryVersion4, wire.EntryVersion3, wire.EntryVersion2, 0)
+		state.model.entryVersion = drawFrom[uint32](t, "entry_version",
+			wire.MaxEntryVersion, wire.EntryVersion4, wire.EntryVersion3, wire.EntryVersion2, 0)
 		t.Repeat(map[string]func(*rapid.T){
 			"apply":        state.applyBatch,
 			"apply again":  state.applyBatch,

@@ -152,7 +152,9 @@ func TestPurgeCoversIDsOfWrongClock(t *testing.T) {
 func TestPurgeWritesTheSameKeysForAnyNumberOfRecords(t *testing.T) {
 	countAddedKeys := func(recordCount int) int {
 		f := newFixture(t).setEntryVersion(wire.MaxEntryVersion)
-		f.apply(generateOperations(recordCount, func(index int) *wire.Operation { return newIdentifiedIncrement(newTimedID(f.timeMs, index)) })...)
+		f.apply(generateOperations(recordCount, func(index int) *wire.Operation {
+			return newIdentifiedIncrement(newTimedID(f.timeMs, index))
+		})...)
 		batch := f.shard.NewBatch()
 		_, err := batch.Apply(f.shard.State().AppliedIndex+1, 1, f.newCommand(newPurge("user")), false)
 		requireNoError(t, err)

@@ -76,7 +76,9 @@ func (s *Snapshot) NewRangeReader(request *wire.OpenRangeRequest) (*RangeReader,
 	if !request.RowsOnly {
 		reader.segments, err = listSegments(s.snapshot.Reader(), positions)
 		// A result is read with its record, and a purge mark only redacts it.
-		reader.segments = slices.DeleteFunc(reader.segments, func(listed segment) bool { return listed != rowSegment && !listed.holdsRequestRecords() })
+		reader.segments = slices.DeleteFunc(reader.segments, func(listed segment) bool {
+			return listed != rowSegment && !listed.holdsRequestRecords()
+		})
 	}
 	return reader, err
 }

@@ -11,7 +11,9 @@ import (
 )
 
 // localStateFields are the fields of a ShardState in which replicas may differ at one applied index.
-var localStateFields = []protoreflect.Name{"request_id_end_ms", "is_corrupt", "pending_reconfiguration", "row_checksum_cursor", "drop_cursor"}
+var localStateFields = []protoreflect.Name{
+	"request_id_end_ms", "is_corrupt", "pending_reconfiguration", "row_checksum_cursor", "drop_cursor",
+}
 
 // changeField gives the field of message another value.
 func changeField(t *testing.T, message protoreflect.Message, field protoreflect.FieldDescriptor) {

@@ -94,10 +94,11 @@ func (s *scenario) readBackupEntries() (entries []byte) {
 		leaderName, opened := s.FindLeader(shard.ShardId), &wire.OpenRangeResponse{}
 		request := &wire.OpenRangeRequest{HashRange: shard.HashRange, AcceptsKeyedRecords: true}
 		s.requireNoError(s.Call(leaderName, wire.Method_METHOD_OPEN_RANGE, request, opened))
-		read := &wire.ReadRangeResponse{}
-		s.requireNoError(s.Call(leaderName, wire.Method_METHOD_READ_RANGE, &wire.ReadRangeRequest{SnapshotId: opened.SnapshotId, MaxBytes: 1 << 20}, read))
+		page, read := &wire.ReadRangeRequest{SnapshotId: opened.SnapshotId, MaxBytes: 1 << 20}, &wire.ReadRangeResponse{}
+		s.requireNoError(s.Call(leaderName, wire.Method_METHOD_READ_RANGE, page, read))
 		if opened.Failure != nil || read.Failure != nil || len(read.NextCursor) > 0 {
-			s.t.Fatalf("shard_id=%d: failures %v and %v, next_cursor=%x, expected one page", shard.ShardId, opened.Failure, read.Failure, read.NextCursor)
+			s.t.Fatalf("shard_id=%d: failures %v and %v, next_cursor=%x, expected one page",
+				shard.ShardId, opened.Failure, read.Failure, read.NextCursor)
 		}
 		entries = append(entries, read.Entries...)
 	}
@@ -145,7 +146,8 @@ func TestPurgeErasesPartitionsAndNoRetryAppliesTwice(t *testing.T) {
 		stopRetries()
 		s.forEachLeader(func() { s.requireOutcomes(writes) })
 		s.CompareChecksums()
-		if entries := s.readBackupEntries(); bytes.Contains(entries, []byte(erasedPrefix)) || bytes.Contains(entries, fmt.Append(nil, erasedValue)) {
+		entries := s.readBackupEntries()
+		if bytes.Contains(entries, []byte(erasedPrefix)) || bytes.Contains(entries, fmt.Append(nil, erasedValue)) {
 			t.Errorf("entries=%q have an erased key or value", entries)
 		}
 	}, nodes.configureFrom(wire.EntryVersion4))
