@@ -61,6 +61,9 @@ const (
 	RuleNamespaceLifeCycle Rule = EntryVersion5 // A restore loads reserved namespaces, and a command can drop namespaces.
 
 	RuleChecksummedState Rule = EntryVersion5 // A replica's checksum covers every replicated field of the ShardState.
+	RuleKeyedRecords     Rule = EntryVersion5 // A request record has a checksum, and keyed digests for its request ID and partition key.
+	RulePurge            Rule = EntryVersion5 // The delete of a partition can also redact its recorded results.
+	RuleOldRowChecksums  Rule = EntryVersion5 // Each replica adds a checksum to the rows that have none.
 	RuleCommitMembers    Rule = EntryVersion5 // The commit of several scripts can record a reply under each request ID.
 	RuleHashHeader       Rule = EntryVersion5 // EXPIRE and PERSIST of a Redis hash write its header, and none of its fields.
 	RuleWatchRows        Rule = EntryVersion5 // A watch is a row, so no other watch displaces it, and a stamp counts a bounded number of rows.
