@@ -24,7 +24,7 @@ type deadRowFilter struct {
 
 func (f *deadRowFilter) isDead(key []byte, stored layout.Row) (bool, error) {
 	// A restore may load elements before their header.
-	if !wire.IsListNamespace(layout.GetNamespaceID(key)) || f.state.Restore.GetLocked() {
+	if namespaceID := layout.GetNamespaceID(key); !wire.IsListNamespace(namespaceID) || f.state.IsRestoring(namespaceID) {
 		resolved, err := f.resolveRow(key, stored)
 		return resolved.IsExpired(f.state.TimeMs), err
 	}

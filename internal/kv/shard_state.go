@@ -21,11 +21,15 @@ func copyState(state *wire.ShardState) *wire.ShardState {
 		RequestIdEndMs:         state.RequestIdEndMs,
 		Watches:                state.Watches,
 		Restore:                state.Restore,
+		Namespaces:             state.Namespaces,
+		DropCursor:             state.DropCursor,
 		EntryVersion:           state.EntryVersion,
 		RecordMigrationCursor:  state.RecordMigrationCursor,
 		CanonicalIdStartMs:     state.CanonicalIdStartMs,
 		IsCorrupt:              state.IsCorrupt,
 		PendingReconfiguration: state.PendingReconfiguration,
+		LastLegacyRecordHour:   state.LastLegacyRecordHour,
+		RowChecksumCursor:      state.RowChecksumCursor,
 		HashHeaderNamespaces:   state.HashHeaderNamespaces,
 		WatchNamespaces:        state.WatchNamespaces,
 		WatchEndMs:             state.WatchEndMs,
@@ -41,6 +45,7 @@ func addStateToChecksum(digest *xxhash.Digest, state *wire.ShardState) error {
 	}
 	replicated := copyState(state)
 	replicated.Shard, replicated.RequestIdEndMs, replicated.IsCorrupt, replicated.PendingReconfiguration = nil, 0, false, nil
+	replicated.DropCursor = nil
 	// The encoding is deterministic, because a ShardState contains no map.
 	encoded, err := replicated.MarshalVT()
 	if err != nil {

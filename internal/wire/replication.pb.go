@@ -103,13 +103,17 @@ type ShardState struct {
 	RequestIdEndMs uint64 `protobuf:"varint,7,opt,name=request_id_end_ms,json=requestIdEndMs,proto3" json:"request_id_end_ms,omitempty"`
 	// The highest entry version that the shard has applied, which is the version of its rules. 0 means 1.
 	EntryVersion uint32 `protobuf:"varint,8,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
-	// The least key of an opaque ID's record that may still have the format of entry version 1. Empty if none has.
+	// The least key of an opaque ID's record that may still have the format of an earlier entry version. Empty if none has.
 	RecordMigrationCursor []byte `protobuf:"bytes,9,opt,name=record_migration_cursor,json=recordMigrationCursor,proto3" json:"record_migration_cursor,omitempty"`
 	// From entry version 2 on: the record of a UUIDv7 or ULID from this Unix millisecond or later has the ID's
 	// canonical spelling. That of an earlier ID may have any.
 	CanonicalIdStartMs uint64 `protobuf:"varint,40,opt,name=canonical_id_start_ms,json=canonicalIdStartMs,proto3" json:"canonical_id_start_ms,omitempty"`
-	// Absent unless a backup has been or is being restored. Both halves of a split inherit it.
+	// Absent unless a release before entry version 5 has restored a backup. Both halves of a split inherit it.
 	Restore *RestoreState `protobuf:"bytes,15,opt,name=restore,proto3" json:"restore,omitempty"`
+	// Absent until the first drop or restore. Both halves of a split inherit it.
+	Namespaces *ShardNamespaces `protobuf:"bytes,160,opt,name=namespaces,proto3" json:"namespaces,omitempty"`
+	// The least key that may be on disk although its namespace is dropped, or empty. Replicas differ in it.
+	DropCursor []byte `protobuf:"bytes,161,opt,name=drop_cursor,json=dropCursor,proto3" json:"drop_cursor,omitempty"`
 	// In the order of expires_at_ms.
 	Watches []*Watch `protobuf:"bytes,14,rep,name=watches,proto3" json:"watches,omitempty"`
 	// The controller has found that this replica's data differs. It is not replicated: the child of a split inherits
@@ -117,6 +121,11 @@ type ShardState struct {
 	IsCorrupt bool `protobuf:"varint,50,opt,name=is_corrupt,json=isCorrupt,proto3" json:"is_corrupt,omitempty"`
 	// Present while a forced reconfiguration has applied part of the log. The node finishes it before it starts.
 	PendingReconfiguration *ForceReconfiguration `protobuf:"bytes,51,opt,name=pending_reconfiguration,json=pendingReconfiguration,proto3" json:"pending_reconfiguration,omitempty"`
+	// From entry version 5 on: the last hour that can have records of earlier versions, and at least that of the switch.
+	LastLegacyRecordHour uint32 `protobuf:"varint,120,opt,name=last_legacy_record_hour,json=lastLegacyRecordHour,proto3" json:"last_legacy_record_hour,omitempty"`
+	// From entry version 5 on: the least key of a row that may lack a checksum, or empty if none does. Each replica
+	// advances it on its own, and a snapshot carries it with the rows.
+	RowChecksumCursor []byte `protobuf:"bytes,121,opt,name=row_checksum_cursor,json=rowChecksumCursor,proto3" json:"row_checksum_cursor,omitempty"`
 	// Bit n is set once a Redis hash has had a header in a namespace whose ID is n modulo 64. Other namespaces need no lookup.
 	HashHeaderNamespaces uint64 `protobuf:"fixed64,130,opt,name=hash_header_namespaces,json=hashHeaderNamespaces,proto3" json:"hash_header_namespaces,omitempty"`
 	// The same for the rows of watches, all of which have expired at watch_end_ms.
@@ -233,6 +242,20 @@ func (x *ShardState) GetRestore() *RestoreState {
 	return nil
 }
 
+func (x *ShardState) GetNamespaces() *ShardNamespaces {
+	if x != nil {
+		return x.Namespaces
+	}
+	return nil
+}
+
+func (x *ShardState) GetDropCursor() []byte {
+	if x != nil {
+		return x.DropCursor
+	}
+	return nil
+}
+
 func (x *ShardState) GetWatches() []*Watch {
 	if x != nil {
 		return x.Watches
@@ -250,6 +273,20 @@ func (x *ShardState) GetIsCorrupt() bool {
 func (x *ShardState) GetPendingReconfiguration() *ForceReconfiguration {
 	if x != nil {
 		return x.PendingReconfiguration
+	}
+	return nil
+}
+
+func (x *ShardState) GetLastLegacyRecordHour() uint32 {
+	if x != nil {
+		return x.LastLegacyRecordHour
+	}
+	return 0
+}
+
+func (x *ShardState) GetRowChecksumCursor() []byte {
+	if x != nil {
+		return x.RowChecksumCursor
 	}
 	return nil
 }
@@ -346,7 +383,7 @@ func (x *Watch) GetExpiresAtMs() uint64 {
 	return 0
 }
 
-// RestoreState is a shard's progress in a restore.
+// RestoreState is a shard's progress in a restore by a release before entry version 5.
 type RestoreState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BackupId uint64                 `protobuf:"fixed64,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
@@ -427,68 +464,6 @@ func (x *RestoreState) GetLastLoads() []*LoadPosition {
 	return nil
 }
 
-// LoadPosition is the log entry that applied a load step.
-type LoadPosition struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	// The hashes of the step. After a split, the entry belongs only to the history of their shards.
-	HashRange     *HashRange `protobuf:"bytes,3,opt,name=hash_range,json=hashRange,proto3" json:"hash_range,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LoadPosition) Reset() {
-	*x = LoadPosition{}
-	mi := &file_internal_wire_replication_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LoadPosition) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LoadPosition) ProtoMessage() {}
-
-func (x *LoadPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LoadPosition.ProtoReflect.Descriptor instead.
-func (*LoadPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *LoadPosition) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *LoadPosition) GetIndex() uint64 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *LoadPosition) GetHashRange() *HashRange {
-	if x != nil {
-		return x.HashRange
-	}
-	return nil
-}
-
 // Tombstone is what remains of a removed replica.
 type Tombstone struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -504,7 +479,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_wire_replication_proto_msgTypes[5]
+	mi := &file_internal_wire_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +491,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[5]
+	mi := &file_internal_wire_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +504,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tombstone) GetShardId() uint64 {
@@ -578,14 +553,16 @@ type Command struct {
 	MinLastVersion uint64 `protobuf:"varint,8,opt,name=min_last_version,json=minLastVersion,proto3" json:"min_last_version,omitempty"`
 	// Set if only two clocks are known and they disagree: the later one, which then bounds the times of request IDs.
 	// It needs entry version 4.
-	LaterClockMs  uint64 `protobuf:"varint,9,opt,name=later_clock_ms,json=laterClockMs,proto3" json:"later_clock_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LaterClockMs uint64 `protobuf:"varint,9,opt,name=later_clock_ms,json=laterClockMs,proto3" json:"later_clock_ms,omitempty"`
+	// Added to ShardNamespaces.dropped before the requests apply. It needs entry version 5.
+	DroppedNamespaces *NamespaceSet `protobuf:"bytes,160,opt,name=dropped_namespaces,json=droppedNamespaces,proto3" json:"dropped_namespaces,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_wire_replication_proto_msgTypes[6]
+	mi := &file_internal_wire_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +574,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[6]
+	mi := &file_internal_wire_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +587,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Command) GetTimeMs() uint64 {
@@ -669,6 +646,13 @@ func (x *Command) GetLaterClockMs() uint64 {
 	return 0
 }
 
+func (x *Command) GetDroppedNamespaces() *NamespaceSet {
+	if x != nil {
+		return x.DroppedNamespaces
+	}
+	return nil
+}
+
 // ConfigurationChange is the context of a Raft configuration entry.
 type ConfigurationChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -684,7 +668,7 @@ type ConfigurationChange struct {
 
 func (x *ConfigurationChange) Reset() {
 	*x = ConfigurationChange{}
-	mi := &file_internal_wire_replication_proto_msgTypes[7]
+	mi := &file_internal_wire_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +680,7 @@ func (x *ConfigurationChange) String() string {
 func (*ConfigurationChange) ProtoMessage() {}
 
 func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[7]
+	mi := &file_internal_wire_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +693,7 @@ func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationChange.ProtoReflect.Descriptor instead.
 func (*ConfigurationChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ConfigurationChange) GetExpectedConfigIndex() uint64 {
@@ -746,7 +730,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_wire_replication_proto_msgTypes[8]
+	mi := &file_internal_wire_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +742,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[8]
+	mi := &file_internal_wire_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +755,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Envelope) GetClusterId() uint64 {
@@ -860,7 +844,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_wire_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +856,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_wire_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +869,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Heartbeat) GetEnvelope() *Envelope {
@@ -1096,7 +1080,7 @@ type PeerBatch struct {
 
 func (x *PeerBatch) Reset() {
 	*x = PeerBatch{}
-	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_wire_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1092,7 @@ func (x *PeerBatch) String() string {
 func (*PeerBatch) ProtoMessage() {}
 
 func (x *PeerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_wire_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1105,7 @@ func (x *PeerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerBatch.ProtoReflect.Descriptor instead.
 func (*PeerBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerBatch) GetEnvelope() *Envelope {
@@ -1162,7 +1146,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_wire_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1158,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_wire_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1171,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerMessage) GetShardId() uint64 {
@@ -1260,7 +1244,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_replication_proto_msgTypes[12]
+	mi := &file_internal_wire_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1256,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[12]
+	mi := &file_internal_wire_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1269,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -1371,7 +1355,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_internal_wire_replication_proto_msgTypes[13]
+	mi := &file_internal_wire_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1367,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[13]
+	mi := &file_internal_wire_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1380,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1439,7 +1423,7 @@ type MinLogPosition struct {
 
 func (x *MinLogPosition) Reset() {
 	*x = MinLogPosition{}
-	mi := &file_internal_wire_replication_proto_msgTypes[14]
+	mi := &file_internal_wire_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1435,7 @@ func (x *MinLogPosition) String() string {
 func (*MinLogPosition) ProtoMessage() {}
 
 func (x *MinLogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[14]
+	mi := &file_internal_wire_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1448,7 @@ func (x *MinLogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MinLogPosition.ProtoReflect.Descriptor instead.
 func (*MinLogPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MinLogPosition) GetTerm() uint64 {
@@ -1497,7 +1481,7 @@ type FloorQuery struct {
 
 func (x *FloorQuery) Reset() {
 	*x = FloorQuery{}
-	mi := &file_internal_wire_replication_proto_msgTypes[15]
+	mi := &file_internal_wire_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1493,7 @@ func (x *FloorQuery) String() string {
 func (*FloorQuery) ProtoMessage() {}
 
 func (x *FloorQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[15]
+	mi := &file_internal_wire_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1506,7 @@ func (x *FloorQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorQuery.ProtoReflect.Descriptor instead.
 func (*FloorQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FloorQuery) GetNonce() uint64 {
@@ -1553,7 +1537,7 @@ type FloorAnswer struct {
 
 func (x *FloorAnswer) Reset() {
 	*x = FloorAnswer{}
-	mi := &file_internal_wire_replication_proto_msgTypes[16]
+	mi := &file_internal_wire_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1549,7 @@ func (x *FloorAnswer) String() string {
 func (*FloorAnswer) ProtoMessage() {}
 
 func (x *FloorAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[16]
+	mi := &file_internal_wire_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1562,7 @@ func (x *FloorAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorAnswer.ProtoReflect.Descriptor instead.
 func (*FloorAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FloorAnswer) GetNonce() uint64 {
@@ -1644,7 +1628,7 @@ type ConfirmTermsRequest struct {
 
 func (x *ConfirmTermsRequest) Reset() {
 	*x = ConfirmTermsRequest{}
-	mi := &file_internal_wire_replication_proto_msgTypes[17]
+	mi := &file_internal_wire_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1640,7 @@ func (x *ConfirmTermsRequest) String() string {
 func (*ConfirmTermsRequest) ProtoMessage() {}
 
 func (x *ConfirmTermsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[17]
+	mi := &file_internal_wire_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1653,7 @@ func (x *ConfirmTermsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTermsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTermsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConfirmTermsRequest) GetEnvelope() *Envelope {
@@ -1712,7 +1696,7 @@ type ConfirmTermsResponse struct {
 
 func (x *ConfirmTermsResponse) Reset() {
 	*x = ConfirmTermsResponse{}
-	mi := &file_internal_wire_replication_proto_msgTypes[18]
+	mi := &file_internal_wire_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1708,7 @@ func (x *ConfirmTermsResponse) String() string {
 func (*ConfirmTermsResponse) ProtoMessage() {}
 
 func (x *ConfirmTermsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[18]
+	mi := &file_internal_wire_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1721,7 @@ func (x *ConfirmTermsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTermsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmTermsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfirmTermsResponse) GetConfirmed() []bool {
@@ -1774,7 +1758,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replication_proto_msgTypes[19]
+	mi := &file_internal_wire_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1770,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[19]
+	mi := &file_internal_wire_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1783,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotChunk) GetEnvelope() *Envelope {
@@ -1862,11 +1846,11 @@ var File_internal_wire_replication_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/wire/replication.proto\x12\tkvgate.v1\x1a\x1binternal/wire/cluster.proto\x1a\x18internal/wire/data.proto\x1a\x1ainternal/wire/health.proto\"\x8c\x01\n" +
+	"\x1finternal/wire/replication.proto\x12\tkvgate.v1\x1a\x1binternal/wire/cluster.proto\x1a\x18internal/wire/data.proto\x1a\x1ainternal/wire/health.proto\x1a\x1dinternal/wire/namespace.proto\"\x8c\x01\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12<\n" +
-	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\x8d\x06\n" +
+	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\xd3\a\n" +
 	"\n" +
 	"ShardState\x120\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -1879,11 +1863,18 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\rentry_version\x18\b \x01(\rR\fentryVersion\x126\n" +
 	"\x17record_migration_cursor\x18\t \x01(\fR\x15recordMigrationCursor\x121\n" +
 	"\x15canonical_id_start_ms\x18( \x01(\x04R\x12canonicalIdStartMs\x121\n" +
-	"\arestore\x18\x0f \x01(\v2\x17.kvgate.v1.RestoreStateR\arestore\x12*\n" +
+	"\arestore\x18\x0f \x01(\v2\x17.kvgate.v1.RestoreStateR\arestore\x12;\n" +
+	"\n" +
+	"namespaces\x18\xa0\x01 \x01(\v2\x1a.kvgate.v1.ShardNamespacesR\n" +
+	"namespaces\x12 \n" +
+	"\vdrop_cursor\x18\xa1\x01 \x01(\fR\n" +
+	"dropCursor\x12*\n" +
 	"\awatches\x18\x0e \x03(\v2\x10.kvgate.v1.WatchR\awatches\x12\x1d\n" +
 	"\n" +
 	"is_corrupt\x182 \x01(\bR\tisCorrupt\x12X\n" +
 	"\x17pending_reconfiguration\x183 \x01(\v2\x1f.kvgate.v1.ForceReconfigurationR\x16pendingReconfiguration\x125\n" +
+	"\x17last_legacy_record_hour\x18x \x01(\rR\x14lastLegacyRecordHour\x12.\n" +
+	"\x13row_checksum_cursor\x18y \x01(\fR\x11rowChecksumCursor\x125\n" +
 	"\x16hash_header_namespaces\x18\x82\x01 \x01(\x06R\x14hashHeaderNamespaces\x12*\n" +
 	"\x10watch_namespaces\x18\x83\x01 \x01(\x06R\x0fwatchNamespaces\x12!\n" +
 	"\fwatch_end_ms\x18\x84\x01 \x01(\x04R\n" +
@@ -1900,18 +1891,13 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\rloaded_ranges\x18\x03 \x03(\v2\x14.kvgate.v1.HashRangeR\floadedRanges\x12\x18\n" +
 	"\aloading\x18\x04 \x01(\bR\aloading\x126\n" +
 	"\n" +
-	"last_loads\x18\x05 \x03(\v2\x17.kvgate.v1.LoadPositionR\tlastLoads\"m\n" +
-	"\fLoadPosition\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\x123\n" +
-	"\n" +
-	"hash_range\x18\x03 \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\"\xa8\x01\n" +
+	"last_loads\x18\x05 \x03(\v2\x17.kvgate.v1.LoadPositionR\tlastLoads\"\xa8\x01\n" +
 	"\tTombstone\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12/\n" +
-	"\x05floor\x18\x04 \x01(\v2\x19.kvgate.v1.MinLogPositionR\x05floor\"\xbd\x02\n" +
+	"\x05floor\x18\x04 \x01(\v2\x19.kvgate.v1.MinLogPositionR\x05floor\"\x86\x03\n" +
 	"\aCommand\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12.\n" +
 	"\brequests\x18\x03 \x03(\v2\x12.kvgate.v1.RequestR\brequests\x12)\n" +
@@ -1921,7 +1907,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\rentry_version\x18\x06 \x01(\rR\fentryVersion\x12'\n" +
 	"\x0fmigrate_records\x18\a \x01(\bR\x0emigrateRecords\x12(\n" +
 	"\x10min_last_version\x18\b \x01(\x04R\x0eminLastVersion\x12$\n" +
-	"\x0elater_clock_ms\x18\t \x01(\x04R\flaterClockMs\"\xad\x01\n" +
+	"\x0elater_clock_ms\x18\t \x01(\x04R\flaterClockMs\x12G\n" +
+	"\x12dropped_namespaces\x18\xa0\x01 \x01(\v2\x17.kvgate.v1.NamespaceSetR\x11droppedNamespaces\"\xad\x01\n" +
 	"\x13ConfigurationChange\x122\n" +
 	"\x15expected_config_index\x18\x02 \x01(\x04R\x13expectedConfigIndex\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x120\n" +
@@ -2045,74 +2032,77 @@ func file_internal_wire_replication_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replication_proto_rawDescData
 }
 
-var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_wire_replication_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: kvgate.v1.NodeIdentity
 	(*ShardState)(nil),           // 1: kvgate.v1.ShardState
 	(*Watch)(nil),                // 2: kvgate.v1.Watch
 	(*RestoreState)(nil),         // 3: kvgate.v1.RestoreState
-	(*LoadPosition)(nil),         // 4: kvgate.v1.LoadPosition
-	(*Tombstone)(nil),            // 5: kvgate.v1.Tombstone
-	(*Command)(nil),              // 6: kvgate.v1.Command
-	(*ConfigurationChange)(nil),  // 7: kvgate.v1.ConfigurationChange
-	(*Envelope)(nil),             // 8: kvgate.v1.Envelope
-	(*Heartbeat)(nil),            // 9: kvgate.v1.Heartbeat
-	(*PeerBatch)(nil),            // 10: kvgate.v1.PeerBatch
-	(*PeerMessage)(nil),          // 11: kvgate.v1.PeerMessage
-	(*RaftMessage)(nil),          // 12: kvgate.v1.RaftMessage
-	(*LogEntry)(nil),             // 13: kvgate.v1.LogEntry
-	(*MinLogPosition)(nil),       // 14: kvgate.v1.MinLogPosition
-	(*FloorQuery)(nil),           // 15: kvgate.v1.FloorQuery
-	(*FloorAnswer)(nil),          // 16: kvgate.v1.FloorAnswer
-	(*ConfirmTermsRequest)(nil),  // 17: kvgate.v1.ConfirmTermsRequest
-	(*ConfirmTermsResponse)(nil), // 18: kvgate.v1.ConfirmTermsResponse
-	(*SnapshotChunk)(nil),        // 19: kvgate.v1.SnapshotChunk
-	(*ClusterState)(nil),         // 20: kvgate.v1.ClusterState
-	(*ShardDescriptor)(nil),      // 21: kvgate.v1.ShardDescriptor
+	(*Tombstone)(nil),            // 4: kvgate.v1.Tombstone
+	(*Command)(nil),              // 5: kvgate.v1.Command
+	(*ConfigurationChange)(nil),  // 6: kvgate.v1.ConfigurationChange
+	(*Envelope)(nil),             // 7: kvgate.v1.Envelope
+	(*Heartbeat)(nil),            // 8: kvgate.v1.Heartbeat
+	(*PeerBatch)(nil),            // 9: kvgate.v1.PeerBatch
+	(*PeerMessage)(nil),          // 10: kvgate.v1.PeerMessage
+	(*RaftMessage)(nil),          // 11: kvgate.v1.RaftMessage
+	(*LogEntry)(nil),             // 12: kvgate.v1.LogEntry
+	(*MinLogPosition)(nil),       // 13: kvgate.v1.MinLogPosition
+	(*FloorQuery)(nil),           // 14: kvgate.v1.FloorQuery
+	(*FloorAnswer)(nil),          // 15: kvgate.v1.FloorAnswer
+	(*ConfirmTermsRequest)(nil),  // 16: kvgate.v1.ConfirmTermsRequest
+	(*ConfirmTermsResponse)(nil), // 17: kvgate.v1.ConfirmTermsResponse
+	(*SnapshotChunk)(nil),        // 18: kvgate.v1.SnapshotChunk
+	(*ClusterState)(nil),         // 19: kvgate.v1.ClusterState
+	(*ShardDescriptor)(nil),      // 20: kvgate.v1.ShardDescriptor
+	(*ShardNamespaces)(nil),      // 21: kvgate.v1.ShardNamespaces
 	(*ForceReconfiguration)(nil), // 22: kvgate.v1.ForceReconfiguration
 	(*HashRange)(nil),            // 23: kvgate.v1.HashRange
-	(*Request)(nil),              // 24: kvgate.v1.Request
-	(*Node)(nil),                 // 25: kvgate.v1.Node
-	(NodeCondition)(0),           // 26: kvgate.v1.NodeCondition
+	(*LoadPosition)(nil),         // 24: kvgate.v1.LoadPosition
+	(*Request)(nil),              // 25: kvgate.v1.Request
+	(*NamespaceSet)(nil),         // 26: kvgate.v1.NamespaceSet
+	(*Node)(nil),                 // 27: kvgate.v1.Node
+	(NodeCondition)(0),           // 28: kvgate.v1.NodeCondition
 }
 var file_internal_wire_replication_proto_depIdxs = []int32{
-	20, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
-	21, // 1: kvgate.v1.ShardState.shard:type_name -> kvgate.v1.ShardDescriptor
+	19, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
+	20, // 1: kvgate.v1.ShardState.shard:type_name -> kvgate.v1.ShardDescriptor
 	3,  // 2: kvgate.v1.ShardState.restore:type_name -> kvgate.v1.RestoreState
-	2,  // 3: kvgate.v1.ShardState.watches:type_name -> kvgate.v1.Watch
-	22, // 4: kvgate.v1.ShardState.pending_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
-	23, // 5: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
-	4,  // 6: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
-	23, // 7: kvgate.v1.LoadPosition.hash_range:type_name -> kvgate.v1.HashRange
-	21, // 8: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
-	14, // 9: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.MinLogPosition
-	24, // 10: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
-	21, // 11: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
-	21, // 12: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
-	8,  // 13: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
-	25, // 14: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
-	26, // 15: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
-	26, // 16: kvgate.v1.Heartbeat.reported_condition:type_name -> kvgate.v1.NodeCondition
-	8,  // 17: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
-	11, // 18: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
-	12, // 19: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
-	15, // 20: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
-	16, // 21: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
-	21, // 22: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
-	13, // 23: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
-	14, // 24: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.MinLogPosition
-	21, // 25: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
-	21, // 26: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
-	14, // 27: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
-	14, // 28: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
-	8,  // 29: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
-	8,  // 30: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
-	1,  // 31: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	21, // 3: kvgate.v1.ShardState.namespaces:type_name -> kvgate.v1.ShardNamespaces
+	2,  // 4: kvgate.v1.ShardState.watches:type_name -> kvgate.v1.Watch
+	22, // 5: kvgate.v1.ShardState.pending_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
+	23, // 6: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
+	24, // 7: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
+	20, // 8: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
+	13, // 9: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.MinLogPosition
+	25, // 10: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
+	26, // 11: kvgate.v1.Command.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
+	20, // 12: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
+	20, // 13: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
+	7,  // 14: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
+	27, // 15: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
+	28, // 16: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
+	28, // 17: kvgate.v1.Heartbeat.reported_condition:type_name -> kvgate.v1.NodeCondition
+	7,  // 18: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
+	10, // 19: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
+	11, // 20: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
+	14, // 21: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
+	15, // 22: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
+	20, // 23: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
+	12, // 24: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
+	13, // 25: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.MinLogPosition
+	20, // 26: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
+	20, // 27: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
+	13, // 28: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
+	13, // 29: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
+	7,  // 30: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
+	7,  // 31: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
+	1,  // 32: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replication_proto_init() }
@@ -2123,13 +2113,14 @@ func file_internal_wire_replication_proto_init() {
 	file_internal_wire_cluster_proto_init()
 	file_internal_wire_data_proto_init()
 	file_internal_wire_health_proto_init()
+	file_internal_wire_namespace_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replication_proto_rawDesc), len(file_internal_wire_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,6 +58,8 @@ const (
 
 // The rules of entry version 5.
 const (
+	RuleNamespaceLifeCycle Rule = EntryVersion5 // A restore loads reserved namespaces, and a command can drop namespaces.
+
 	RuleChecksummedState Rule = EntryVersion5 // A replica's checksum covers every replicated field of the ShardState.
 	RuleHashHeader       Rule = EntryVersion5 // EXPIRE and PERSIST of a Redis hash write its header, and none of its fields.
 	RuleWatchRows        Rule = EntryVersion5 // A watch is a row, so no other watch displaces it, and a stamp counts a bounded number of rows.
