@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -20,6 +21,7 @@ type specFlags struct {
 	isSecure                          bool
 	connectionAge                     time.Duration
 	peers                             []string
+	seed                              uint64
 }
 
 // registerLoadFlags registers the flags that also apply to a generator of a distributed run.
@@ -34,6 +36,7 @@ func (f *specFlags) registerLoadFlags(flags *pflag.FlagSet) {
 
 func (f *specFlags) registerFlags(flags *pflag.FlagSet) {
 	f.registerLoadFlags(flags)
+	flags.Uint64Var(&f.seed, "seed", 0, "seed of the traffic, and of the parameters of overload-random (default random)")
 	flags.DurationVar(&f.duration, "duration", 0, "length of the measured period")
 	flags.DurationVar(&f.warmup, "warmup", 0, "length of the warm-up")
 	flags.IntVar(&f.storage, "storage", 0, "number of storage nodes")
@@ -43,7 +46,14 @@ func (f *specFlags) registerFlags(flags *pflag.FlagSet) {
 
 // loadSpec returns the validated scenario at source, with the flags that were given applied.
 func (f *specFlags) loadSpec(flags *pflag.FlagSet, source string) (*scenario.Spec, error) {
+	if !flags.Changed("seed") {
+		// 32 bits survive JSON readers that parse numbers as doubles.
+		f.seed = uint64(rand.Uint32())
+	}
 	spec, err := scenario.LoadSpec(source)
+	if err == nil {
+		err = spec.DrawRandom(f.seed)
+	}
 	if err == nil && flags.Changed("workload") {
 		err = spec.Workload.LoadSource(f.workload)
 	}

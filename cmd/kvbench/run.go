@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -33,7 +32,6 @@ func newRunCommand() *cobra.Command {
 	run.registerFlags(flags)
 	registerWorkloadCompletion(command)
 	run.output.registerFlags(flags)
-	flags.Uint64Var(&run.options.Seed, "seed", 0, "seed of the traffic (default random)")
 	flags.StringVar(&run.options.ManifestPath, "cluster", "", "cluster.json of a running cluster (default: start one)")
 	flags.StringVar(&run.options.DataDir, "data-dir", "", "directory in which to create the cluster's temporary data (default $TMPDIR)")
 	flags.StringVar(&run.options.Binary, "binary", "", "kvgate executable (default: built from source, or found beside kvbench or on PATH)")
@@ -55,10 +53,7 @@ func (r *runCommand) runScenario(command *cobra.Command, arguments []string) err
 	if err := errors.Join(r.output.checkPaths(), checkWritable("--cpu-profile", r.options.CPUProfilePath)); err != nil {
 		return err
 	}
-	if !flags.Changed("seed") {
-		// 32 bits survive JSON readers that parse numbers as doubles.
-		r.options.Seed = uint64(rand.Uint32())
-	}
+	r.options.Seed = r.seed
 	r.options.Name, r.options.Progress = arguments[0], command.ErrOrStderr()
 
 	result, err := scenario.Run(command.Context(), spec, r.options)

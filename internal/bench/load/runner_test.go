@@ -172,3 +172,20 @@ func TestCancellationEndsRunAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestRetriesCountAsActionsAndEndWithTheSchedule(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newConfig(t, Schedule{{1000, 3 * time.Second}}, func(_ context.Context, elapsed time.Duration) target.Status {
+			if elapsed < time.Second {
+				return target.OK
+			}
+			return target.Refused
+		})
+		config.Retry = RetryPolicy{Count: 2, Backoff: 100 * time.Millisecond}
+		startedAt := time.Now()
+		series := runSchedule(t, config)
+		requireNear(t, "attempts of successful actions", float64(series[0].OfferedCount), 1000, 0.1)
+		requireNear(t, "attempts of refused actions", float64(series[1].RefusedCount), 3000, 0.1)
+		requireNear(t, "seconds", time.Since(startedAt).Seconds(), 3, 0)
+	})
+}

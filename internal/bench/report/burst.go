@@ -18,9 +18,16 @@ type Burst struct {
 	// Capacity is the arrival rate to which the load is relative.
 	Capacity Figure `json:"capacity_actions_per_second"`
 	Bursts   []Span `json:"bursts"`
+	// SourceCapacity is the capacity for the added traffic alone. It equals Capacity unless it was searched for.
+	SourceCapacity Figure `json:"source_capacity_actions_per_second"`
+	// OfferedLoad is the load during the bursts, retries included, as a multiple of the capacity.
+	OfferedLoad Figure `json:"burst_offered_load"`
 
 	// RecoverySeconds runs from the end of the last burst. It is +Inf if the fleet never recovers.
-	RecoverySeconds     Figure `json:"recovery_seconds"`
+	RecoverySeconds Figure `json:"recovery_seconds"`
+	// LateP99Ms is the p99 of all actions from 30 to 60 s after the last burst, and LateP99Ratio is it over BaselineP99Ms.
+	LateP99Ms           Figure `json:"late_p99_ms"`
+	LateP99Ratio        Figure `json:"late_p99_ratio"`
 	MaxConcurrencyRatio Figure `json:"max_concurrency_ratio"`
 	// FinalConcurrencyRatio is the ratio in the last window of the run.
 	FinalConcurrencyRatio Figure `json:"final_concurrency_ratio"`
@@ -36,6 +43,8 @@ type Burst struct {
 	BaselineConcurrencyRatio Figure `json:"baseline_concurrency_ratio"`
 	// PeakStolenCPUs is the highest mean of BurstInterval.StolenCPUs in a window.
 	PeakStolenCPUs Figure `json:"peak_stolen_cpus"`
+	// StealSeconds is the CPU time that the hypervisor withheld from the machine during the timeline.
+	StealSeconds Figure `json:"steal_seconds"`
 
 	// AfterQueueDelayMs is the median, over the intervals after the bursts, of MaxQueueDelayMs, and
 	// AfterGatewayCPU that of GatewayCPU.
@@ -119,14 +128,16 @@ func (b *Burst) SetTargets(targets []Target) {
 func (b *Burst) ListRows() []Row {
 	rows := []Row{
 		{"capacity", b.Capacity.String() + " actions/s"},
+		{"offered load", fmt.Sprintf("%s times capacity; that of the added traffic is %s actions/s", b.OfferedLoad, b.SourceCapacity)},
 		{"recovery", b.RecoverySeconds.String() + " s"},
+		{"p99 from 30 to 60 s after", fmt.Sprintf("%s ms, %s times the baseline's", b.LateP99Ms, b.LateP99Ratio)},
 		{"max concurrency ratio", fmt.Sprintf("%s (last window %s)", b.MaxConcurrencyRatio, b.FinalConcurrencyRatio)},
 		{"burst goodput ratio", b.BurstGoodputRatio.String()},
 		{"broken actions", fmt.Sprintf("%s%% of those served; %s%% of the failures were midway", 100*b.BrokenActionRatio, 100*b.MidwayFailureRatio)},
 		{"refusal p99", b.RefusalP99Ms.String() + " ms"},
 		{"admitted p99", fmt.Sprintf("%s ms in the burst, %s ms before", b.AdmittedP99Ms, b.BaselineP99Ms)},
 		{"noise before the burst", fmt.Sprintf("p99 ratio %s, concurrency ratio %s", b.BaselineP99Ratio, b.BaselineConcurrencyRatio)},
-		{"peak steal time", b.PeakStolenCPUs.String() + " CPUs"},
+		{"steal time", fmt.Sprintf("%s s, at most %s CPUs", b.StealSeconds, b.PeakStolenCPUs)},
 		{"after the burst", fmt.Sprintf("worst gateway queue delay %s ms at a mean CPU utilization of %s", b.AfterQueueDelayMs, b.AfterGatewayCPU)},
 		{"peak write amplification", b.PeakWriteAmplification.String()},
 		{"elections", fmt.Sprintf("%.0f", float64(b.Elections))},

@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/kiwave/kvgate/internal/bench/httptarget"
@@ -12,8 +14,9 @@ import (
 )
 
 const (
-	sdkClientKind = "sdk"
-	// redisClientKind is not in clientKinds: its keys differ from those of the others, so it also preloads.
+	sdkClientKind  = "sdk"
+	httpClientKind = "http"
+	// The keys of redisClientKind differ from those of the others, so it also preloads and reads back.
 	redisClientKind = "redis"
 )
 
@@ -25,9 +28,31 @@ func dialBurstStore(ctx context.Context, cluster *kvgateCluster, spec *Spec) (ta
 	if err := checkPeerWorkload(&spec.Workload.Spec); err != nil {
 		return nil, err
 	}
-	return cluster.dialSidecar(resptarget.Options{
-		ConnectionCount: spec.Burst.RedisConnections, IsPipelined: true, ReusesLatest: spec.Burst.RedisReusesLatest, NamesActions: spec.Burst.RedisNamesActions,
-	})
+	return cluster.dialSidecar(spec.Burst.buildRedisOptions(spec.Burst.RedisConnections))
+}
+
+func (s *BurstSpec) buildRedisOptions(connectionCount int) resptarget.Options {
+	return resptarget.Options{
+		ConnectionCount: connectionCount, IsPipelined: true, ReusesLatest: s.RedisReusesLatest, NamesActions: s.RedisNamesActions,
+	}
+}
+
+// dialRedisSource opens a connection per client to the last sidecar. The baseline uses the first.
+func dialRedisSource(_ context.Context, setup clientSetup) (target.Fleet, error) {
+	sidecars := listNodes(setup.manifest, localcluster.RoleSidecar)
+	if len(sidecars) == 0 {
+		return nil, errors.New("burst.source.client_kind=redis needs a cluster with a sidecar")
+	}
+	return resptarget.New(sidecars[len(sidecars)-1].RedisAddress, setup.spec.Burst.buildRedisOptions(setup.clientCount)), nil
+}
+
+// listSourceSidecarArguments gives the sidecar of burst.source its tenant.
+func (s *Spec) listSourceSidecarArguments(node localcluster.NodeInfo) []string {
+	if s.Burst == nil || !s.Burst.Source.OwnTenant || s.Burst.getAddedClientKind() != redisClientKind ||
+		node.Name != fmt.Sprintf("%s-%d", localcluster.RoleSidecar, s.Cluster.Sidecars-1) {
+		return nil
+	}
+	return []string{"--tenant", burstingTenantPrefix + "0"}
 }
 
 // clientSetup describes a set of clients. Client i belongs to the tenant named tenantPrefix followed
@@ -42,9 +67,10 @@ type clientSetup struct {
 // clientKinds maps burst.client_kind to the constructor of such clients. The preload and the
 // capacity search use the SDK, so that every kind gets the same load, unless burst.own_capacity is set.
 var clientKinds = map[string]func(context.Context, clientSetup) (target.Fleet, error){
-	sdkClientKind: dialSDKClients,
-	"lifo":        dialLIFOClients,
-	"http":        newHTTPClients,
+	sdkClientKind:   dialSDKClients,
+	"lifo":          dialLIFOClients,
+	httpClientKind:  newHTTPClients,
+	redisClientKind: dialRedisSource,
 }
 
 func dialSDKClients(ctx context.Context, setup clientSetup) (target.Fleet, error) {

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"syscall"
@@ -66,7 +67,7 @@ func (r *burstRun) startDisturbances(ctx context.Context, tasks *errgroup.Group,
 	}
 	if r.burst.KillStorageNode {
 		tasks.Go(func() error {
-			if !sleepUntilTime(ctx, startedAt.Add(r.burst.BaselineDuration+r.burst.Duration/2)) {
+			if !sleepUntilTime(ctx, startedAt.Add(r.burst.BaselineDuration+cmp.Or(r.burst.FaultDelay, r.burst.Duration/2))) {
 				return nil
 			}
 			nodes := listNodes(r.manifest, localcluster.RoleStorage)
@@ -75,9 +76,9 @@ func (r *burstRun) startDisturbances(ctx context.Context, tasks *errgroup.Group,
 	}
 }
 
-// applyDuringBursts calls apply at the start of each burst, and its result at the end.
+// applyDuringBursts calls apply at burst.fault_delay after the start of each burst, and its result at the end.
 func (r *burstRun) applyDuringBursts(ctx context.Context, startedAt time.Time, apply func() (undo func() error, err error)) error {
-	for _, burst := range r.burst.listBursts() {
+	for _, burst := range r.burst.listFaultSpans() {
 		if !sleepUntilTime(ctx, startedAt.Add(burst.start)) {
 			return nil
 		}
@@ -98,7 +99,7 @@ func (r *burstRun) applyDuringBursts(ctx context.Context, startedAt time.Time, a
 type pauseSchedule struct{ phase, period, pause, linger time.Duration }
 
 func (r *burstRun) pausePeriodically(ctx context.Context, processes fault.Processes, name string, startedAt time.Time, schedule pauseSchedule) error {
-	for _, burst := range r.burst.listBursts() {
+	for _, burst := range r.burst.listFaultSpans() {
 		burst.end += schedule.linger
 		for offset := burst.start + schedule.phase; offset < burst.end && sleepUntilTime(ctx, startedAt.Add(offset)); offset += schedule.period {
 			if err := pauseProcess(ctx, processes, name, startedAt.Add(min(offset+schedule.pause, burst.end))); err != nil {

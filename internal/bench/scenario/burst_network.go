@@ -38,11 +38,8 @@ func (n *storageNetwork) setProcesses(processes *localcluster.Cluster) {
 	close(n.started)
 }
 
-// interceptNode is localcluster.Options.AddArguments.
+// interceptNode returns the arguments that move a storage node behind the proxy.
 func (n *storageNetwork) interceptNode(node localcluster.NodeInfo) ([]string, error) {
-	if node.Role != localcluster.RoleStorage {
-		return nil, nil
-	}
 	listener, err := net.Listen("tcp4", node.Address)
 	if err != nil {
 		return nil, err

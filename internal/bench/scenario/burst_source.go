@@ -21,7 +21,7 @@ import (
 // With burst.source.own_process, a child process sends the added traffic, so that its goroutines and its
 // garbage do not delay the baseline's clients. The parent sends three JSON messages, and the child answers each:
 //
-//  1. A sourceJob. The child preloads its keys.
+//  1. A sourceJob. The child preloads its keys, and the answer is a sourceLoad.
 //  2. The start of the timeline. The answer is a sourceSeries.
 //  3. The end of the timeline. The child reads its keys back, and the answer is a sourceVerdict.
 
@@ -30,7 +30,7 @@ const sourceCommand = "burst-source"
 type sourceJob struct {
 	Spec         *Spec
 	Seed         uint64
-	Capacity     float64
+	Load         sourceLoad
 	ManifestPath string
 	// CPUs is empty if the process keeps its parent's affinity.
 	CPUs []int
@@ -87,7 +87,8 @@ func (r *burstRun) measureWithSourceProcess(ctx context.Context) (_ report.Repor
 	}
 	defer func() { err = errors.Join(err, input.Close(), command.Wait()) }()
 	pipe := messagePipe{json.NewEncoder(input), json.NewDecoder(output)}
-	if err := pipe.exchangeMessages(sourceJob{r.spec, r.Seed, r.capacity, r.cluster.manifestPath, r.cluster.cpus.source}, nil); err != nil {
+	job := sourceJob{r.spec, r.Seed, r.sourceLoad, r.cluster.manifestPath, r.cluster.cpus.source}
+	if err := pipe.exchangeMessages(job, &r.sourceLoad); err != nil {
 		return nil, err
 	}
 	result, err := r.measureTimeline(ctx, func(context.Context) (series []*load.Summary, _ error) {
@@ -127,7 +128,8 @@ func ServeSource(ctx context.Context, input io.Reader, output, progress io.Write
 	ballast := make([]byte, runtime.GOMAXPROCS(0)*ballastBytesPerCPU)
 	defer runtime.KeepAlive(ballast)
 	// The baseline's clients only preload and read back here.
-	job.Spec.Clients, job.Spec.Tenants = 1, 1
+	preloadSpec := *job.Spec
+	preloadSpec.Clients = 1
 	bed := &testbed{
 		environment: &environment{Options: Options{Seed: job.Seed, Progress: progress}, spec: job.Spec},
 		cluster:     &kvgateCluster{manifestPath: job.ManifestPath},
@@ -136,11 +138,11 @@ func ServeSource(ctx context.Context, input io.Reader, output, progress io.Write
 	if err != nil {
 		return err
 	}
-	if bed.store, err = bed.cluster.dialClients(ctx, job.Spec); err != nil {
+	if bed.store, err = bed.cluster.dialClients(ctx, &preloadSpec); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, run.closeFleets(bed), bed.store.Close()) }()
-	run.capacity = job.Capacity
+	run.sourceLoad = job.Load
 	if err := run.dialSource(ctx); err != nil {
 		return err
 	}
@@ -154,7 +156,10 @@ func ServeSource(ctx context.Context, input io.Reader, output, progress io.Write
 
 // serveTimeline answers the first two messages, and returns at the third.
 func (r *burstRun) serveTimeline(ctx context.Context, pipe messagePipe) error {
-	if err := pipe.exchangeMessages(nil, nil); err != nil {
+	if err := r.findSourceLoad(ctx); err != nil {
+		return err
+	}
+	if err := pipe.exchangeMessages(r.sourceLoad, nil); err != nil {
 		return err
 	}
 	series, err := r.offerAddedLoad(ctx)

@@ -17,6 +17,10 @@ import (
 
 // BurstSpec is the burst key of a scenario. builtin/burst.yaml explains each parameter.
 type BurstSpec struct {
+	// Random makes Spec.DrawRandom replace the traffic and the fault.
+	Random bool `yaml:"random,omitempty"`
+
+	ConfirmDuration  time.Duration `yaml:"confirm_duration" range:"0s,1h"`
 	Capacity         float64       `yaml:"capacity" range:"0,1000000"`
 	BaselineLoad     float64       `yaml:"baseline_load" range:"0.01,1"`
 	BaselineDuration time.Duration `yaml:"baseline_duration" range:"100ms,1h"`
@@ -30,6 +34,7 @@ type BurstSpec struct {
 	Slowdown        SlowdownSpec    `yaml:"slowdown"`
 	Disturbance     DisturbanceSpec `yaml:"disturbance"`
 	KillStorageNode bool            `yaml:"kill_storage_node"`
+	FaultDelay      time.Duration   `yaml:"fault_delay" range:"0s,1h"`
 
 	ClientKind        string          `yaml:"client_kind"`
 	LIFO              lifotarget.Spec `yaml:"lifo"`
@@ -44,18 +49,6 @@ type BurstSpec struct {
 	// Targets maps the name of a figure to its bounds.
 	Targets     map[string]TargetSpec `yaml:"targets,omitempty"`
 	TargetDelay time.Duration         `yaml:"target_delay" range:"0s,1h"`
-}
-
-// BurstSourceSpec describes the traffic that a burst adds to the baseline.
-type BurstSourceSpec struct {
-	Clients               int           `yaml:"clients" range:"0,10000"`
-	OwnTenant             bool          `yaml:"own_tenant"`
-	OwnProcess            bool          `yaml:"own_process"`
-	Workload              string        `yaml:"workload"`
-	ClientKind            string        `yaml:"client_kind"`
-	Rate                  float64       `yaml:"rate" range:"0,1000000"`
-	Duration              time.Duration `yaml:"duration" range:"0s,1h"`
-	MaxOutstandingActions int           `yaml:"max_outstanding_actions" range:"0,1000000"`
 }
 
 // DisturbanceSpec describes what happens to storage nodes and gateways during each burst.
@@ -114,6 +107,30 @@ func (s *BurstSpec) listBursts() []span {
 	return bursts
 }
 
+// listFaultSpans returns the part of each burst in which the slowdown and the disturbance apply.
+func (s *BurstSpec) listFaultSpans() []span {
+	spans := s.listBursts()
+	for index := range spans {
+		spans[index].start += s.FaultDelay
+	}
+	return spans
+}
+
+// listTargetSpans returns the part of each burst that the figures describe.
+func (s *BurstSpec) listTargetSpans() []span {
+	spans := s.listBursts()
+	for index, burst := range spans {
+		spans[index].start += s.TargetDelay
+		if s.FaultDelay > 0 {
+			spans[index].end = burst.start + omitOverlap(s.FaultDelay)
+		}
+	}
+	return spans
+}
+
+// omitOverlap shortens a period by the arrivals whose actions may still run at its end.
+func omitOverlap(period time.Duration) time.Duration { return period - min(period/4, time.Second) }
+
 func (s *BurstSpec) getAddedClientKind() string { return cmp.Or(s.Source.ClientKind, s.ClientKind) }
 
 func (s *BurstSpec) getAddedRate(capacity float64) float64 {
@@ -123,15 +140,15 @@ func (s *BurstSpec) getAddedRate(capacity float64) float64 {
 // getBaselineEnd returns the end of the arrivals that give the baseline's latency. Later actions may still run when
 // the first burst begins, and its delays and refusals would raise the figure that they are compared with.
 func (s *BurstSpec) getBaselineEnd() time.Duration {
-	return s.BaselineDuration - min(s.BaselineDuration/4, time.Second)
+	return omitOverlap(s.BaselineDuration)
 }
 
 // getEnd returns when the last burst and its slowdown have ended.
 func (s *BurstSpec) getEnd() time.Duration { return s.listBursts()[s.Count-1].end + s.Slowdown.Linger }
 
 // buildAddedSchedule returns the arrivals that the bursts add to the baseline.
-func (s *BurstSpec) buildAddedSchedule(capacity float64) (schedule load.Schedule) {
-	rate, duration := s.getAddedRate(capacity), cmp.Or(s.Source.Duration, s.Duration)
+func (s *BurstSpec) buildAddedSchedule(rate float64) (schedule load.Schedule) {
+	duration := cmp.Or(s.Source.Duration, s.Duration)
 	for _, burst := range s.listBursts() {
 		schedule = append(schedule,
 			load.Phase{Duration: burst.start - schedule.TotalDuration()},
@@ -146,8 +163,8 @@ func (s *BurstSpec) buildAddedSchedule(capacity float64) (schedule load.Schedule
 func (s *Spec) validateBurstClients() error {
 	var errs []error
 	burst, source, names := s.Burst, &s.Burst.Source, slices.Sorted(maps.Keys(clientKinds))
-	if kinds := append(slices.Clone(names), redisClientKind); !slices.Contains(kinds, burst.ClientKind) {
-		errs = append(errs, fmt.Errorf("burst.client_kind=%q must be one of %s", burst.ClientKind, strings.Join(kinds, ", ")))
+	if !slices.Contains(names, burst.ClientKind) {
+		errs = append(errs, fmt.Errorf("burst.client_kind=%q must be one of %s", burst.ClientKind, strings.Join(names, ", ")))
 	}
 	if source.ClientKind != "" && !slices.Contains(names, source.ClientKind) {
 		errs = append(errs, fmt.Errorf("burst.source.client_kind=%q must be empty or one of %s", source.ClientKind, strings.Join(names, ", ")))
@@ -155,13 +172,21 @@ func (s *Spec) validateBurstClients() error {
 	if (source.OwnTenant || source.ClientKind != "") && source.Clients == 0 {
 		errs = append(errs, fmt.Errorf("burst.source.own_tenant=%t and burst.source.client_kind=%q need burst.source.clients above 0", source.OwnTenant, source.ClientKind))
 	}
-	if source.OwnProcess && (source.Clients == 0 || source.Workload == "") {
+	if source.OwnProcess && (source.Clients == 0 || !source.Workload.isSet()) {
 		errs = append(errs, errors.New("burst.source.own_process=true needs burst.source.clients above 0 and a burst.source.workload"))
 	}
-	if burst.ClientKind == redisClientKind && (s.Cluster.Sidecars == 0 || s.Cluster.Secure || source.Clients > 0 || source.Workload != "") {
-		errs = append(errs, errors.New(`burst.client_kind=redis needs cluster.sidecars above 0, cluster.secure=false, burst.source.clients=0 and burst.source.workload=""`))
+	if burst.ClientKind == redisClientKind || source.ClientKind == redisClientKind {
+		if s.Cluster.Sidecars == 0 || s.Cluster.Secure {
+			errs = append(errs, errors.New("client_kind=redis needs cluster.sidecars above 0 and cluster.secure=false"))
+		}
+		if (source.Clients > 0 || source.Workload.isSet()) && !source.OwnProcess {
+			errs = append(errs, errors.New("with client_kind=redis, burst.source.clients and burst.source.workload need burst.source.own_process"))
+		}
+		if burst.ClientKind == burst.getAddedClientKind() && source.OwnTenant && s.Cluster.Sidecars < 2 {
+			errs = append(errs, fmt.Errorf("cluster.sidecars=%d must be at least 2 for two tenants with client_kind=redis", s.Cluster.Sidecars))
+		}
 	}
-	return errors.Join(errs...)
+	return errors.Join(append(errs, source.validateSettings())...)
 }
 
 func (s *DisturbanceSpec) validateDisturbance(storageCount int) error {
@@ -198,7 +223,7 @@ func (s *Spec) validateBurst() error {
 	if burst.Slowdown.Pause >= burst.Slowdown.Period {
 		errs = append(errs, fmt.Errorf("burst.slowdown.pause=%s must be less than burst.slowdown.period=%s", burst.Slowdown.Pause, burst.Slowdown.Period))
 	}
-	for _, duration := range []time.Duration{burst.BaselineDuration, burst.Duration, burst.Gap, burst.Slowdown.Linger, burst.TargetDelay, s.Duration} {
+	for _, duration := range []time.Duration{burst.BaselineDuration, burst.Duration, burst.Gap, burst.Slowdown.Linger, burst.TargetDelay, burst.FaultDelay, s.Duration} {
 		if duration%s.Interval != 0 {
 			errs = append(errs, fmt.Errorf("the period of %s must be a multiple of interval=%s", duration, s.Interval))
 		}

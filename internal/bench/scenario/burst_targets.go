@@ -32,20 +32,29 @@ type burstMeasurement struct {
 }
 
 // figures maps the keys of burst.targets to their definitions. Unless a figure is a field of the report, it
-// describes the actions that arrived from burst.target_delay after the start of a burst until its end.
+// describes the actions that arrived from burst.target_delay after the start of a burst until its end, or until
+// burst.fault_delay.
 var figures = map[string]func(*burstMeasurement) float64{
 	"recovery_seconds":      func(m *burstMeasurement) float64 { return float64(m.report.RecoverySeconds) },
 	"max_concurrency_ratio": func(m *burstMeasurement) float64 { return float64(m.report.MaxConcurrencyRatio) },
 	"elections":             func(m *burstMeasurement) float64 { return float64(m.report.Elections) },
+	"peak_gateway_rss_mib":  func(m *burstMeasurement) float64 { return float64(m.report.PeakGatewayRSSMiB) },
 
-	"goodput_ratio": func(m *burstMeasurement) float64 { return m.computeGoodput() / float64(m.report.Capacity) },
-	controlFigure:   func(m *burstMeasurement) float64 { return m.computeGoodput() / m.controlGoodput },
+	"worst_window_p99_ratio": func(m *burstMeasurement) float64 { return m.computeWorstWindowRatio() },
+	"fault_baseline_traffic_success_ratio": func(m *burstMeasurement) float64 {
+		return load.MergeSummaries(m.selectSpans(m.baseline, m.spec.listFaultSpans())).SuccessRatio()
+	},
+
+	"goodput_ratio": func(m *burstMeasurement) float64 {
+		return m.computeLoad(m.spec.listTargetSpans(), computeGoodput) / min(m.spec.Load, 1)
+	},
+	controlFigure: func(m *burstMeasurement) float64 { return m.computeGoodput() / m.controlGoodput },
 	"goodput_stability_ratio": func(m *burstMeasurement) float64 {
 		goodputs := m.listWindowGoodputs()
 		return slices.Min(goodputs) / m.computeGoodput()
 	},
 	"sustained_actions_per_second": func(m *burstMeasurement) float64 {
-		during := m.selectBursts(m.series, m.spec.TargetDelay)
+		during := m.selectSpans(m.series, m.spec.listTargetSpans())
 		return computeGoodput(during[len(during)/2:])
 	},
 	"broken_action_ratio":  func(m *burstMeasurement) float64 { return m.mergeTargeted(m.series).BrokenRatio() },
@@ -76,8 +85,8 @@ var figures = map[string]func(*burstMeasurement) float64{
 	},
 	"burst_concurrency_ratio": func(m *burstMeasurement) float64 {
 		var ratios []float64
-		for _, burst := range m.spec.listBursts() {
-			ratios = append(ratios, m.listConcurrencyRatios(m.countIntervals(burst.start+m.spec.TargetDelay), m.countIntervals(burst.end))...)
+		for _, burst := range m.spec.listTargetSpans() {
+			ratios = append(ratios, m.listConcurrencyRatios(m.countIntervals(burst.start), m.countIntervals(burst.end))...)
 		}
 		return float64(findMaximum(ratios))
 	},
@@ -101,6 +110,10 @@ func (s *Spec) validateTargets() error {
 	if burst.TargetDelay >= burst.Duration {
 		errs = append(errs, fmt.Errorf("burst.target_delay=%s must be less than burst.duration=%s", burst.TargetDelay, burst.Duration))
 	}
+	if burst.FaultDelay > 0 && (burst.FaultDelay >= burst.Duration || omitOverlap(burst.FaultDelay) <= burst.TargetDelay) {
+		errs = append(errs, fmt.Errorf("burst.fault_delay=%s must be less than burst.duration=%s, and over 1s more than burst.target_delay=%s",
+			burst.FaultDelay, burst.Duration, burst.TargetDelay))
+	}
 	return errors.Join(errs...)
 }
 
@@ -113,7 +126,7 @@ func (m *burstMeasurement) evaluateTargets() (targets []report.Target) {
 }
 
 func (m *burstMeasurement) mergeTargeted(series []*load.Summary) *load.Summary {
-	return load.MergeSummaries(m.selectBursts(series, m.spec.TargetDelay))
+	return load.MergeSummaries(m.selectSpans(series, m.spec.listTargetSpans()))
 }
 
 // mergeStreams merges the streams of the SDK, which honours retry hints, or those of all other client kinds.
@@ -129,11 +142,22 @@ func (m *burstMeasurement) mergeStreams(isSDK bool) *load.Summary {
 }
 
 func (m *burstMeasurement) computeGoodput() float64 {
-	return computeGoodput(m.selectBursts(m.series, m.spec.TargetDelay))
+	return computeGoodput(m.selectSpans(m.series, m.spec.listTargetSpans()))
+}
+
+// computeLoad sums a rate of each stream over that stream's capacity, because their actions can differ in cost.
+func (m *burstMeasurement) computeLoad(spans []span, computeRate func([]*load.Summary) float64) float64 {
+	return computeRate(m.selectSpans(m.baseline, spans))/float64(m.report.Capacity) +
+		computeRate(m.selectSpans(m.added, spans))/float64(m.report.SourceCapacity)
+}
+
+func computeOfferedRate(series []*load.Summary) float64 {
+	total := load.MergeSummaries(series)
+	return total.PerSecond(total.OfferedCount)
 }
 
 func (m *burstMeasurement) listWindowGoodputs() (goodputs []float64) {
-	during := m.selectBursts(m.series, m.spec.TargetDelay)
+	during := m.selectSpans(m.series, m.spec.listTargetSpans())
 	windowCount := min(stabilityWindowCount, len(during))
 	for index := range windowCount {
 		goodputs = append(goodputs, computeGoodput(during[len(during)*index/windowCount:len(during)*(index+1)/windowCount]))

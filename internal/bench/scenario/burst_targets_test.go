@@ -16,7 +16,7 @@ import (
 // 1,000 successes per second. Each second HTTP clients add 500 failures and 500 successes, which end at 39 s.
 func newTestMeasurement(t *testing.T) *burstMeasurement {
 	measured := &burstMeasurement{
-		report: &report.Burst{Capacity: 2000, BaselineP99Ms: 10}, callCount: 1000, hedgeCount: 50, controlGoodput: 3000,
+		report: &report.Burst{Capacity: 2000, SourceCapacity: 2000, BaselineP99Ms: 10}, callCount: 1000, hedgeCount: 50, controlGoodput: 3000,
 		timeline: newTestTimeline(t, func(second int) (time.Duration, float64) {
 			if second < 22 || second >= 40 {
 				return time.Second, 100

@@ -84,7 +84,7 @@ func TestShortRunHasConcurrencyRatio(t *testing.T) {
 func TestAddedScheduleCompletesTheBurstLoad(t *testing.T) {
 	spec := BurstSpec{BaselineLoad: 0.5, Load: 5, BaselineDuration: 3 * time.Second, Duration: 2 * time.Second, Gap: time.Second, Count: 2}
 	expected := load.Schedule{{Duration: 3 * time.Second}, {Rate: 450, Duration: 2 * time.Second}, {Duration: time.Second}, {Rate: 450, Duration: 2 * time.Second}}
-	if schedule := spec.buildAddedSchedule(100); !slices.Equal(schedule, expected) {
+	if schedule := spec.buildAddedSchedule(spec.getAddedRate(100)); !slices.Equal(schedule, expected) {
 		t.Fatalf("schedule=%v, expected %v", schedule, expected)
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/kiwave/kvgate/internal/localcluster"
 )
 
+const lateStart, lateEnd = 30 * time.Second, 60 * time.Second
+
 // timeline is what a burst run measured. Windows slide by one interval.
 type timeline struct {
 	spec     *BurstSpec
@@ -115,17 +117,31 @@ func (t *timeline) listRatiosAfterBursts() []float64 {
 	return t.listConcurrencyRatios(min(first, len(t.series)-1), len(t.series))
 }
 
-// mergeBursts returns the summary of the actions that arrived during a burst.
-func (t *timeline) mergeBursts() *load.Summary {
-	return load.MergeSummaries(t.selectBursts(t.series, 0))
+// selectSpans returns the intervals of series that start within spans.
+func (t *timeline) selectSpans(series []*load.Summary, spans []span) (selected []*load.Summary) {
+	for _, period := range spans {
+		selected = append(selected, series[t.countIntervals(period.start):t.countIntervals(period.end)]...)
+	}
+	return selected
 }
 
-// selectBursts returns the intervals of series from delay after the start of each burst until its end.
-func (t *timeline) selectBursts(series []*load.Summary, delay time.Duration) (during []*load.Summary) {
-	for _, burst := range t.spec.listBursts() {
-		during = append(during, series[t.countIntervals(burst.start+delay):t.countIntervals(burst.end)]...)
+// computeLateP99Ms pools the actions from lateStart to lateEnd after the bursts. It is NaN if the run ends sooner.
+func (t *timeline) computeLateP99Ms() float64 {
+	late := span{t.spec.getEnd() + lateStart, t.spec.getEnd() + lateEnd}
+	if t.countIntervals(late.end) > len(t.series) {
+		return math.NaN()
 	}
-	return during
+	return load.MergeSummaries(t.selectSpans(t.series, []span{late})).ActionPercentileMs(99)
+}
+
+// computeWorstWindowRatio divides the run into windows of Recovery.MinWindow, and returns their highest action p99
+// over the median.
+func (t *timeline) computeWorstWindowRatio() float64 {
+	var p99s []report.Figure
+	for window := range slices.Chunk(t.series, t.countIntervals(t.spec.Recovery.MinWindow)) {
+		p99s = append(p99s, report.Figure(load.MergeSummaries(window).ActionPercentileMs(99)))
+	}
+	return float64(slices.Max(p99s) / findMedian(p99s))
 }
 
 func (t *timeline) computeWriteRate(start, end int) float64 {
@@ -169,7 +185,8 @@ func findMaximum(values []float64) report.Figure {
 	return report.Figure(slices.Max(values))
 }
 
-func (r *burstRun) buildReport(t *timeline) *report.Burst {
+func (r *burstRun) buildReport(m *burstMeasurement) *report.Burst {
+	t := m.timeline
 	first, last := &t.samples[0], &t.samples[len(t.series)]
 	framesBefore, _ := first.sumLoads()
 	framesAfter, _ := last.sumLoads()
@@ -179,7 +196,7 @@ func (r *burstRun) buildReport(t *timeline) *report.Burst {
 		FrameCount:       framesAfter - framesBefore,
 	}, r.spec.MaxGeneratorLag)}
 
-	baselineEnd, during := t.countIntervals(r.burst.getBaselineEnd()), t.mergeBursts()
+	baselineEnd, during := t.countIntervals(r.burst.getBaselineEnd()), load.MergeSummaries(t.selectSpans(t.series, r.burst.listBursts()))
 	baseline := load.MergeSummaries(t.series[:baselineEnd])
 	baselineP99 := baseline.ActionPercentileMs(99)
 	// The percentiles of the whole run are infinite, because a burst has refused actions.
@@ -189,12 +206,16 @@ func (r *burstRun) buildReport(t *timeline) *report.Burst {
 	}
 	baselineWindowP99s, _ := t.listWindowP99s(0, baselineEnd)
 	ratios := t.listRatiosAfterBursts()
+	lateP99 := t.computeLateP99Ms()
 	result := &report.Burst{
 		Common: measured.buildReport(), ClientKind: r.burst.ClientKind, Capacity: report.Figure(r.capacity),
 		RecoverySeconds:          report.Figure(t.computeRecoverySeconds(baselineP99)),
 		MaxConcurrencyRatio:      findMaximum(ratios),
 		FinalConcurrencyRatio:    findMaximum(ratios[max(len(ratios)-1, 0):]),
-		BurstGoodputRatio:        report.Figure(during.PerSecond(during.SucceededCount) / r.capacity),
+		SourceCapacity:           report.Figure(r.sourceLoad.Capacity),
+		LateP99Ms:                report.Figure(lateP99),
+		LateP99Ratio:             report.Figure(lateP99 / baselineP99),
+		StealSeconds:             report.Figure(last.stealSeconds - first.stealSeconds),
 		BrokenActionRatio:        report.Figure(during.BrokenRatio()),
 		MidwayFailureRatio:       report.Figure(during.MidwayFailureRatio()),
 		AdmittedP99Ms:            report.Figure(during.Latency.PercentileMs(99)),
@@ -205,6 +226,9 @@ func (r *burstRun) buildReport(t *timeline) *report.Burst {
 		PeakStolenCPUs:           t.findPeakStolenCPUs(),
 		Tenants:                  r.listTenants(),
 	}
+	m.report = result
+	result.BurstGoodputRatio = report.Figure(m.computeLoad(r.burst.listBursts(), computeGoodput))
+	result.OfferedLoad = report.Figure(m.computeLoad(r.burst.listBursts(), computeOfferedRate))
 	for _, burst := range r.burst.listBursts() {
 		result.Bursts = append(result.Bursts, report.Span{StartSeconds: report.Figure(burst.start.Seconds()), EndSeconds: report.Figure(burst.end.Seconds())})
 	}

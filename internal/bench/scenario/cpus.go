@@ -20,6 +20,8 @@ type CPUSpec struct {
 	// SidecarCount, if above 0, is the number of CPUs that the sidecars take from the generator. Otherwise
 	// they share those of the gateways.
 	SidecarCount int `yaml:"sidecar_count,omitempty" range:"0,4096"`
+	// Sidecars is SidecarCount as a fraction of this process's CPUs.
+	Sidecars float64 `yaml:"sidecars,omitempty" range:"0,0.9"`
 	// GeneratorCount, if above 0, limits the CPUs of the generator.
 	GeneratorCount int `yaml:"generator_count,omitempty" range:"0,4096"`
 }
@@ -84,26 +86,32 @@ func divideCPUs(allowed []int, spec ClusterSpec) cpuPlan {
 		plan.storage, plan.gateways, plan.generator = allowed[:storageEnd], allowed[storageEnd:gatewayEnd], allowed[gatewayEnd:]
 	}
 	for index := range spec.Storage {
-		cpus := plan.storage
-		// Separate CPUs stand for separate machines: a node's death frees none for the others.
-		if share := len(cpus) / spec.Storage; len(cpus)%spec.Storage == 0 {
-			cpus = cpus[index*share : (index+1)*share]
-		}
-		plan.byNode[fmt.Sprintf("%s-%d", localcluster.RoleStorage, index)] = cpus
+		plan.byNode[fmt.Sprintf("%s-%d", localcluster.RoleStorage, index)] = selectNodeCPUs(plan.storage, index, spec.Storage)
 	}
 	for index := range spec.Gateways {
 		cpu := plan.gateways[spec.findGatewayCPUIndex(index, len(plan.gateways))]
 		plan.byNode[fmt.Sprintf("%s-%d", localcluster.RoleGateway, index)] = []int{cpu}
 	}
 	sidecarCPUs := plan.gateways
-	if sidecarCount := min(spec.CPUs.SidecarCount, len(plan.generator)-1); sidecarCount > 0 {
+	sidecarCount := cmp.Or(spec.CPUs.SidecarCount, int(math.Round(spec.CPUs.Sidecars*float64(count))))
+	if sidecarCount = min(sidecarCount, len(plan.generator)-1); sidecarCount > 0 {
 		sidecarCPUs, plan.generator = plan.generator[:sidecarCount], plan.generator[sidecarCount:]
 	}
 	plan.generator = plan.generator[:min(cmp.Or(spec.CPUs.GeneratorCount, count), len(plan.generator))]
 	for index := range spec.Sidecars {
-		plan.byNode[fmt.Sprintf("%s-%d", localcluster.RoleSidecar, index)] = sidecarCPUs
+		plan.byNode[fmt.Sprintf("%s-%d", localcluster.RoleSidecar, index)] = selectNodeCPUs(sidecarCPUs, index, spec.Sidecars)
 	}
 	return plan
+}
+
+// selectNodeCPUs gives each of nodeCount nodes an equal part of cpus, or all of them if they cannot be divided.
+// Separate CPUs stand for separate machines: a node's death frees none for the others.
+func selectNodeCPUs(cpus []int, index, nodeCount int) []int {
+	if len(cpus)%nodeCount != 0 {
+		return cpus
+	}
+	share := len(cpus) / nodeCount
+	return cpus[index*share : (index+1)*share]
 }
 
 // separateSource moves half of the generator's CPUs to source. A single CPU is shared.

@@ -105,12 +105,17 @@ func (c *kvgateCluster) startCluster(ctx context.Context, env *environment) (err
 		StorageArgs: spec.StorageArgs, GatewayArgs: spec.GatewayArgs, SidecarArgs: spec.SidecarArgs,
 		StorageEnv: slices.Concat(c.cpus.buildAffinityEnvironment(), spec.StorageEnv), GatewayEnv: spec.GatewayEnv, CPUsByNode: c.cpus.byNode,
 	}
-	if spec.CPUs.SidecarCount > 0 {
+	if spec.CPUs.SidecarCount > 0 || spec.CPUs.Sidecars > 0 {
 		options.SidecarEnv = c.cpus.buildAffinityEnvironment()
 	}
 	if env.spec.Burst != nil && env.spec.Burst.Disturbance.impairsNetwork() {
 		c.network = newStorageNetwork()
-		options.AddArguments = c.network.interceptNode
+	}
+	options.AddArguments = func(node localcluster.NodeInfo) ([]string, error) {
+		if c.network != nil && node.Role == localcluster.RoleStorage {
+			return c.network.interceptNode(node)
+		}
+		return env.spec.listSourceSidecarArguments(node), nil
 	}
 	c.processes, err = localcluster.Start(ctx, options)
 	if c.network != nil {

@@ -3,7 +3,6 @@ package scenario
 import (
 	"flag"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -20,12 +19,6 @@ var (
 	networkDelay      = flag.Duration("workloads.network-delay", 0, "the delay that every link adds in each direction")
 	logsSeries        = flag.Bool("workloads.series", false, "print every interval of a random workload")
 )
-
-func drawOneOf[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }
-
-func drawLogUniform(random *rand.Rand, low, high float64) float64 {
-	return low * math.Pow(high/low, random.Float64())
-}
 
 // drawVirtualBurst draws the workload, the clients, the burst and the machines from seed.
 func drawVirtualBurst(t *testing.T, seed uint64) (burst *virtualBurst, description string) {

@@ -8,6 +8,7 @@ package scenario
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
@@ -68,7 +69,7 @@ func (e *environment) printProgress(format string, arguments ...any) {
 // Run executes spec. It returns an error on any wrong answer. The report is nil if nothing was
 // measured, and may accompany an error.
 func Run(ctx context.Context, spec *Spec, options Options) (report.Report, error) {
-	if err := spec.Validate(); err != nil {
+	if err := errors.Join(spec.DrawRandom(options.Seed), spec.Validate()); err != nil {
 		return nil, err
 	}
 	// GOMAXPROCS follows the CPU affinity and the container's CPU limit.

@@ -151,19 +151,28 @@ func (s *Spec) Validate() error {
 	if _, exists := kinds[s.Kind]; !exists {
 		errs = append(errs, fmt.Errorf("kind=%q must be one of %s", s.Kind, strings.Join(slices.Sorted(maps.Keys(kinds)), ", ")))
 	}
-	if s.Submission != sdktarget.SubmitBatch && s.Submission != sdktarget.SubmitUnordered && s.Submission != sdktarget.SubmitCalls {
-		errs = append(errs, fmt.Errorf("submission=%q must be batch, unordered or calls", s.Submission))
-	}
+	errs = append(errs, validateSubmission(s.Submission))
 	if longest := max(s.Duration, s.Warmup, s.Search.StepDuration); longest/s.Interval > maxIntervalCount {
 		errs = append(errs, fmt.Errorf("interval=%s divides a period of %s into more than %d intervals", s.Interval, longest, maxIntervalCount))
 	}
 	return errors.Join(errs...)
 }
 
+func validateSubmission(submission sdktarget.Submission) error {
+	if submission != sdktarget.SubmitBatch && submission != sdktarget.SubmitUnordered && submission != sdktarget.SubmitCalls {
+		return fmt.Errorf("submission=%q must be batch, unordered or calls", submission)
+	}
+	return nil
+}
+
 // scaleToMachine returns a copy in which scaling is applied and then disabled.
 func (s Spec) scaleToMachine(cpuCount int) *Spec {
 	if s.Scale.RateCPUs > 0 {
 		s.Rate = min(s.Rate*float64(cpuCount)/float64(s.Scale.RateCPUs), maxRate)
+		if s.Burst != nil {
+			s.Burst = new(*s.Burst)
+			s.Burst.Source.SearchRate = min(s.Burst.Source.SearchRate*float64(cpuCount)/float64(s.Scale.RateCPUs), maxRate)
+		}
 	}
 	if s.Scale.UsersCPUs > 0 {
 		s.Workload.Users = max(s.Workload.Users*cpuCount/s.Scale.UsersCPUs, 1)

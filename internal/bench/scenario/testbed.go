@@ -94,6 +94,7 @@ type offering struct {
 	schedule load.Schedule
 	// shouldContinue, if set, sees each interval in order and may end the schedule early.
 	shouldContinue func(interval *load.Summary) bool
+	retry          load.RetryPolicy
 	// selectGroup is load.Config.SelectGroup.
 	selectGroup func(workload.Action, time.Duration) *load.Group
 }
@@ -152,7 +153,7 @@ func (b *testbed) offerLoad(ctx context.Context, offer offering) ([]*load.Summar
 	return load.Run(ctx, load.Config{
 		Workload: b.workload, Target: b.store, Schedule: offer.schedule, Seed: b.Seed ^ b.scheduleCount<<48,
 		Interval: b.spec.Interval, ActionTimeout: b.spec.ActionTimeout, MaxOutstanding: b.spec.MaxOutstandingActions,
-		SelectGroup: offer.selectGroup,
+		SelectGroup: offer.selectGroup, Retry: offer.retry,
 		OnInterval: func(interval *load.Summary) bool {
 			if offer.label != "" {
 				b.printInterval(offer.label, interval)

@@ -208,16 +208,17 @@ func (v *virtualBurst) measureBurst(ctx context.Context, cluster *sim.Cluster, r
 		return err
 	})
 	streams.Go(func() (err error) {
-		added, err = r.added.offerLoad(ctx, offering{schedule: r.burst.buildAddedSchedule(figures.capacity)})
+		added, err = r.added.offerLoad(ctx, offering{schedule: r.burst.buildAddedSchedule(r.burst.getAddedRate(figures.capacity))})
 		return err
 	})
 	if err := streams.Wait(); err != nil {
 		return figures, err
 	}
 	measured := &timeline{spec: r.burst, interval: r.spec.Interval, series: mergeStreams(baseline, added), samples: samples}
-	during := measured.mergeBursts()
+	during := load.MergeSummaries(measured.selectSpans(measured.series, r.burst.listBursts()))
 	figures.series = measured.series
-	figures.quiet, figures.added = load.MergeSummaries(measured.selectBursts(baseline, 0)), load.MergeSummaries(measured.selectBursts(added, 0))
+	figures.quiet = load.MergeSummaries(measured.selectSpans(baseline, r.burst.listBursts()))
+	figures.added = load.MergeSummaries(measured.selectSpans(added, r.burst.listBursts()))
 	figures.baselineP99Ms = load.MergeSummaries(baseline[:measured.countIntervals(r.burst.getBaselineEnd())]).ActionPercentileMs(99)
 	figures.measured = &burstMeasurement{timeline: measured, baseline: baseline, added: added, report: &report.Burst{BaselineP99Ms: report.Figure(figures.baselineP99Ms)}}
 	figures.recoverySeconds = measured.computeRecoverySeconds(figures.baselineP99Ms)

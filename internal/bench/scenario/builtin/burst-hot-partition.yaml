@@ -2,3 +2,6 @@
 extends: burst
 burst:
   source: {workload: hot-partition}
+  targets:
+    # The added actions differ in cost from those that define the capacity.
+    goodput_ratio: {}

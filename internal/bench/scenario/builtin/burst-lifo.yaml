@@ -10,4 +10,11 @@ burst:
   # burst-linger gives the product the same slowdown.
   slowdown: {period: 2s, pause: 1900ms, linger: 6s}
   # A control arm has no bounds.
-  targets: {recovery_seconds: {}, max_concurrency_ratio: {}}
+  targets:
+    recovery_seconds: {}
+    max_concurrency_ratio: {}
+    goodput_ratio: {}
+    broken_action_ratio: {}
+    timeout_ratio: {}
+    hint_ignoring_refusal_p99_ms: {}
+    peak_gateway_rss_mib: {}

@@ -21,6 +21,9 @@ search: {step_duration: 3s, cooldown: 1s, precision: 0.07}
 burst:
   # Actions per second; 0 searches for it. --rate sets it.
   capacity: 0
+  # Above 0s, the capacity that the search found is lowered by search.step_down until it holds for this long.
+  # A baseline whose p99 exceeds search.max_action_p99 then makes the run invalid.
+  confirm_duration: 0s
   # After a preload, the run waits up to this long for the storage nodes to finish compacting.
   max_settle_time: 60s
   # Loads are multiples of the capacity. The burst's includes the baseline.
@@ -38,19 +41,29 @@ burst:
     clients: 0
     # Whether those clients form one more tenant, instead of joining the baseline's tenants.
     own_tenant: false
-    # A built-in workload or a file, with keys of its own; "" uses the baseline's.
+    # A built-in workload, a file or an inline workload, with keys of its own; "" uses the baseline's.
     workload: ""
     # Whether another process sends it, on half of the generator's CPUs. It needs clients and a workload.
     # The gateways' concurrency, the frame and hedge counts and the client CPU time then omit that traffic.
     own_process: false
-    # The kind of its own clients; "" uses the baseline's.
+    # The kind of its own clients; "" uses the baseline's. With redis, each is one connection to the last sidecar.
     client_kind: ""
     # Actions per second, in place of the rate that `load` gives; 0 uses `load`.
     rate: 0
+    # Above 0, its process searches for the capacity for this traffic alone, from this rate. `load` and the goodput then
+    # count its actions relative to that capacity. Its rate is limited to what its CPUs can offer, and its lag
+    # makes the run invalid.
+    search_rate: 0
     # How long it arrives after the start of a burst; 0s is the whole burst.
     duration: 0s
     # Above 0, the traffic is a closed loop of this many callers, and arrivals that find none idle are omitted.
     max_outstanding_actions: 0
+    # A caller repeats an unsuccessful action `count` times, after a random delay whose mean starts at `backoff` and doubles.
+    retry: {count: 0, backoff: 0s}
+    # 0s uses the baseline's.
+    action_timeout: 0s
+    # The optional key `settings` gives its own clients other values of submission, max_attempts, http,
+    # redis_reuses_latest and redis_names_actions. It inherits nothing from the baseline's.
 
   # During a burst this fraction of the gateways is stopped for `pause` in every `period`, and for
   # `linger` after it. Recovery is timed from the end of both.
@@ -73,6 +86,9 @@ burst:
     slow_readers: 0
   # SIGKILL in the middle of the first burst. The node stays down.
   kill_storage_node: false
+  # Above 0s, the slowdown, the disturbance and the kill come this long after the start of a burst, and the figures
+  # describe the time before.
+  fault_delay: 0s
 
   # sdk, lifo, http or redis.
   client_kind: sdk
@@ -121,5 +137,11 @@ burst:
   targets:
     recovery_seconds: {max: 30}
     max_concurrency_ratio: {max: 2}
+    goodput_ratio: {min: 0.9}
+    broken_action_ratio: {max: 0.01}
+    timeout_ratio: {max: 0.001}
+    sdk_refusal_p99_ms: {max: 10}
+    hint_ignoring_refusal_p99_ms: {max: 50}
+    peak_gateway_rss_mib: {max: 256}
   # The figures that describe a burst omit this much of its start.
   target_delay: 0s

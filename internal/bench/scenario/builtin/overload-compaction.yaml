@@ -11,5 +11,3 @@ burst:
   targets:
     goodput_stability_ratio: {min: 0.8}
     sustained_actions_per_second: {}
-    broken_action_ratio: {max: 0.01}
-    timeout_ratio: {max: 0.01}

@@ -6,8 +6,6 @@ burst:
   http: {send_action_headers: false, send_timeout: false, max_attempts: 3}
   targets:
     baseline_traffic_success_ratio: {min: 0.999}
-    baseline_traffic_p99_ratio: {max: 2}
-    timeout_ratio: {max: 0.01}
-    # These figures describe the bursting clients, which are paused and name no actions. burst-http-retries bounds them.
+    baseline_traffic_p99_ratio: {max: 1.5}
+    # The bursting clients name no actions. burst-http-retries bounds this figure for such clients.
     broken_action_ratio: {}
-    hint_ignoring_refusal_p99_ms: {}

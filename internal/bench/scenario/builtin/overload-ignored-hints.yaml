@@ -5,7 +5,8 @@ burst:
   http: {max_idle_connections: 64, send_action_headers: false, send_timeout: false}
   targets:
     baseline_traffic_success_ratio: {min: 0.999}
-    baseline_traffic_p99_ratio: {max: 2}
-    hint_ignoring_refusal_p99_ms: {}
-    # A pause lasts at most 1 s, so a lower rate means that the callers did not all run.
+    baseline_traffic_p99_ratio: {max: 1.5}
+    # A lower rate means that the callers did not all run.
     hint_ignoring_refusals_per_second: {min: 1500}
+    # The added actions differ in cost from those that define the capacity.
+    goodput_ratio: {}

@@ -4,7 +4,3 @@ clients: 1000
 tenants: 1000
 workload:
   tenants: {count: 1000, zipf_exponent: 0}
-burst:
-  targets:
-    goodput_ratio: {min: 0.9}
-    broken_action_ratio: {max: 0.01}

@@ -6,6 +6,4 @@ workload:
   action: {starts_with_write: true}
 burst:
   targets:
-    broken_action_ratio: {max: 0.01}
-    goodput_ratio: {}
     midway_failure_ratio: {}

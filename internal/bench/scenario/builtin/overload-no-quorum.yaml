@@ -16,3 +16,6 @@ burst:
     unknown_write_ratio: {max: 0.01}
     hinted_refusal_ratio: {min: 0.99}
     timeout_ratio: {max: 0.01}
+    # Without a quorum no put can succeed.
+    goodput_ratio: {}
+    broken_action_ratio: {}

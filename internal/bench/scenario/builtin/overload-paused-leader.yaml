@@ -13,4 +13,9 @@ burst:
   disturbance: {storage_nodes: 1, pause: 1h, separate_shards: true}
   targets:
     baseline_traffic_success_ratio: {min: 0.999}
-    baseline_traffic_p99_ratio: {max: 2}
+    baseline_traffic_p99_ratio: {max: 1.5}
+    # The puts that the paused leader received have an unknown outcome.
+    broken_action_ratio: {}
+    timeout_ratio: {}
+    # The added actions differ in cost from those that define the capacity.
+    goodput_ratio: {}

@@ -2,5 +2,3 @@
 extends: overload-redis
 burst:
   redis_names_actions: true
-  targets:
-    broken_action_ratio: {max: 0.01}

@@ -11,9 +11,5 @@ cluster:
 burst:
   client_kind: redis
   targets:
-    goodput_ratio: {min: 0.5}
-    timeout_ratio: {max: 0.01}
-    broken_action_ratio: {max: 0.1}
-    hint_ignoring_refusal_p99_ms: {max: 100}
     # The clients cannot observe the gateways behind the sidecar.
     max_concurrency_ratio: {}

@@ -9,6 +9,4 @@ workload:
 burst:
   targets:
     goodput_over_control: {min: 0.8}
-    broken_action_ratio: {max: 0.01}
-    goodput_ratio: {}
     midway_failure_ratio: {}

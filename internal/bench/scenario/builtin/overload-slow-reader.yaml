@@ -5,4 +5,4 @@ burst:
   disturbance: {slow_readers: 400}
   targets:
     baseline_traffic_success_ratio: {min: 0.999}
-    baseline_traffic_p99_ratio: {max: 2}
+    baseline_traffic_p99_ratio: {max: 1.5}

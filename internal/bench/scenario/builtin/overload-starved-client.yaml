@@ -10,6 +10,4 @@ cluster:
   cpus: {storage: 0.34, gateways: 0.5, generator_count: 1}
 burst:
   targets:
-    goodput_ratio: {min: 0.5}
-    timeout_ratio: {max: 0.01}
     hedge_ratio: {max: 0.001}

@@ -9,6 +9,3 @@ workload:
 cluster:
   gateways: 4
   cpus: {storage: 0.375, gateways: 0.375, generator_count: 2}
-burst:
-  targets:
-    broken_action_ratio: {max: 0.01}

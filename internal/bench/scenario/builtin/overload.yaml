@@ -1,5 +1,4 @@
-# A short burst on a small fleet, with the targets that hold in every situation. The scenarios named
-# overload-* extend it, except overload-30m.
+# A short burst on a small fleet. The scenarios named overload-* extend it, except overload-30m.
 extends: burst
 rate: 500
 warmup: 2s
@@ -16,5 +15,3 @@ burst:
   duration: 15s
   slowdown: {gateway_fraction: 0}
   recovery: {max_window: 5s}
-  targets:
-    sdk_refusal_p99_ms: {max: 10}

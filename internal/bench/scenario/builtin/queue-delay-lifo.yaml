@@ -5,4 +5,11 @@ cluster:
   gateway_args: [--unsafe-disable-overload-protection]
 burst:
   # A control arm has no bounds.
-  targets: {recovery_seconds: {}, max_concurrency_ratio: {}}
+  targets:
+    recovery_seconds: {}
+    max_concurrency_ratio: {}
+    goodput_ratio: {}
+    broken_action_ratio: {}
+    timeout_ratio: {}
+    hint_ignoring_refusal_p99_ms: {}
+    peak_gateway_rss_mib: {}
