@@ -36,8 +36,13 @@ An import gives a row a new version and keeps its key, so the key can be far abo
 2. An append scans the rest of its prefix for a live row. That finds what the first rule cannot: keys stored before entry version 5 or by a Redis command, and
    keys of another form, such as `message/é`. The append moves past the row if it can, and otherwise fails with `condition_failed`.
 
-The counter is shared by all namespaces of a shard, and recovery assumes that it is not ahead of the time. A number more than 2 hours ahead therefore
+The counter is shared by all namespaces of a shard, and recovery assumes that it is not ahead of the time. A number more than a second ahead therefore
 does not raise it, or one put of `~18446744073709551615` would exhaust it. Refusing that put instead would break programs that have such keys.
+
+The limit first was 2 hours, to cover a source with a wrong clock. A test on real processes then backed up a cluster, put a key 7,000 s ahead into another
+partition, appended, and restored the backup. The next append sorted before the lost one, so a polling reader would have seen nothing more. Raising the floor of
+a recovery by the limit only shifts every counter by it, so the limit must be below the duration of a recovery. Rows from a source whose clock is further
+ahead now block their own prefix until the time reaches them, and protect no later append if they are deleted before that.
 
 One gap remains. A shard into which no appended row is imported does not know of the source's counter. A reader's cursor is then invalid if its whole
 history was deleted before the export.

@@ -14,9 +14,10 @@ import (
 // from another shard with puts, so this file raises it for those. See journal/append.md.
 
 const (
-	// maxSequenceLeadMs is how far a sequence number, read as a time in nanoseconds, may be ahead of the shard's time. No counter
-	// is above its own cluster's time. Without a limit, one client's key could exhaust the counter of every namespace of the shard.
-	maxSequenceLeadMs         = uint64(wire.MaxRequestIDClockSkew / time.Millisecond)
+	// maxSequenceLeadMs is how far a sequence number, read as a time in nanoseconds, may be ahead of the shard's time. A restore
+	// and trust-survivors continue from the time, so it must be less than they take. Otherwise one client's key could make
+	// every namespace of the shard use versions that follow those of the recovered shard.
+	maxSequenceLeadMs         = 1000
 	nanosecondsPerMillisecond = uint64(time.Millisecond)
 )
 

@@ -57,7 +57,7 @@ func TestAppendFollowsCopiedRowsAfterTheirDeletion(t *testing.T) {
 	for name, sequences := range map[string]struct{ copied, lastSeen uint64 }{
 		"higher counter":                {1_000_000, 1_000_000},
 		"newest rows deleted at source": {1, 1_000_000},
-		"source's clock is ahead":       {startTimeNs + uint64(time.Hour), startTimeNs + uint64(time.Hour)},
+		"source's clock is ahead":       {startTimeNs + uint64(time.Second), startTimeNs + uint64(time.Second)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newVersionedFixture(t, wire.EntryVersion5)
@@ -94,6 +94,21 @@ func TestAppendFailsBeforeARowThatItCannotFollow(t *testing.T) {
 		}
 		f.advanceTime(time.Second)
 		f.requireAppendAfter("")
+	}
+}
+
+// A restore and trust-survivors continue from the time in nanoseconds, so no key may take the counter past their duration.
+func TestSortKeyAheadOfTheTimeDelaysOnlyItsOwnPrefix(t *testing.T) {
+	for _, lead := range []time.Duration{2 * time.Second, time.Hour} {
+		f := newVersionedFixture(t, wire.EntryVersion5)
+		sortKey := formatMessageKey(startTimeNs + uint64(lead))
+		results := f.apply(newPut("p", sortKey, ""), newAppend("p", ""), newAppend("other", ""))
+		requireCode(t, results[1], wire.CodeConditionFailed)
+		if other := results[2]; other.Code != wire.CodeOK || other.Version > startTimeNs+2 {
+			t.Errorf("lead=%s gave another partition result=%v, expected a version of at most the time", lead, other)
+		}
+		f.advanceTime(lead)
+		f.requireAppendAfter(sortKey)
 	}
 }
 
