@@ -40,6 +40,8 @@ A file is indexed in a temporary Pebble database. Streaming it would be simpler,
 - The first version compared field expiry times only where the source had some. A trial with `HPERSIST` on the source showed a field that would have vanished from kvgate as equal. Every hash is now scanned.
 - An empty file, one of the generated variants of a sample, showed that `--delete-extra` would empty a namespace after a failed export. An empty source is now refused.
 - The import first repaired outdated copies only at its end, which would leave a deleted key visible for hours. It now does so after each page.
+- The repair of a list deleted the rows that it hid after those had been found equal, and the command exited with 0. Lists are now finished before rows are checked,
+  and an extra list is removed with `LTRIM`, which leaves rows alone.
 
 ## Cost
 

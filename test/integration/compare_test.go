@@ -57,3 +57,26 @@ func TestCompareWithFile(t *testing.T) {
 	c.requireRedisReply("hlen user", ":1\r\n")
 	c.runCommand(c.runCommand("", "export"), "compare")
 }
+
+func TestCompareRepairKeepsRowsThatAListHides(t *testing.T) {
+	t.Parallel()
+	c := startTransferCluster(t, 3, 2)
+	input := formatElement("changed", 0, "") + `{"partition_key": "changed", "sort_key": "row", "value_text": "1"}` + "\n" +
+		`{"partition_key": "extra", "sort_key": "row", "value_text": "1"}` + "\n"
+	c.runRedisCommand("default", "rpush extra x")
+	c.runCommand(input, "import")
+	c.runRedisCommand("default", "rpush changed x")
+	c.runCommand(input, "compare", "--recheck-delay", "10ms", "--repair", "--delete-extra", "--writers-stopped")
+	c.requireRedisReply("llen changed", ":1\r\n")
+	c.requireRedisReply("hget extra row", "$1\r\n1\r\n")
+	c.runCommand("", "get", "changed", "row")
+}
+
+func TestCompareAcceptsExportOfExpiryAfterYear9999(t *testing.T) {
+	t.Parallel()
+	c := startTransferCluster(t, 3, 2)
+	for _, command := range []string{"set string 1 pxat 9000000000000000", "rpush list x", "pexpireat list 9000000000000000"} {
+		c.runRedisCommand("default", command)
+	}
+	c.runCommand(c.runCommand("", "export"), "compare", "--recheck-delay", "10ms")
+}

@@ -93,12 +93,20 @@ func (c *comparer) compareNamespaces(ctx context.Context) error {
 	c.importer.progress.StartPhase("comparing")
 	var previous []byte
 	var scanned compare.Name
+	followsList := false
 	for cursor.First(); cursor.Valid(); cursor.Next() {
 		if bytes.Equal(cursor.getEncodedName(), previous) {
 			continue
 		}
 		previous = append(previous[:0], cursor.getEncodedName()...)
 		name := decodeName(previous)
+		// The repair of a list deletes the rows of its key, so those are checked after it.
+		if followsList && !name.IsRedisKey {
+			if err := c.finishChecks(ctx); err != nil {
+				return err
+			}
+		}
+		followsList = name.IsRedisKey
 		if err := c.addName(ctx, name); err != nil {
 			return err
 		}
@@ -131,6 +139,10 @@ func (c *comparer) compareNamespaces(ctx context.Context) error {
 			return err
 		}
 	}
+	return c.finishChecks(ctx)
+}
+
+func (c *comparer) finishChecks(ctx context.Context) error {
 	if err := c.flushNames(ctx); err != nil {
 		return err
 	}

@@ -79,6 +79,8 @@ func (c *comparer) checkNames(ctx context.Context, suspects []*compare.Suspect) 
 
 // recordCheck reports whether to repair the key.
 func (c *comparer) recordCheck(e expectation, actual compare.Value, nowMs uint64) bool {
+	// An export cannot write a later time.
+	actual.ExpiresAtMs = min(actual.ExpiresAtMs, maxExpiresAtMs)
 	// A ttl has started at an import, whose time is unknown, so any expiry time up to it from now matches.
 	if ttlMs := e.options.GetTtlMs(); ttlMs != 0 {
 		e.value.ExpiresAtMs = int64(nowMs + ttlMs)
@@ -164,7 +166,12 @@ func (c *comparer) checkLists(ctx context.Context, namespace string, group []exp
 		}
 		if c.recordCheck(e, actual, nowMs) {
 			key := []byte(e.Key)
-			deletion := rediscmd.NewWriteTransaction(key, [][]byte{[]byte("del"), key})
+			command := [][]byte{[]byte("del"), key}
+			if e.value.Type == "" {
+				// DEL would also remove the rows that the extra list hides, and the input may have those.
+				command = [][]byte{[]byte("ltrim"), key, []byte("1"), []byte("0")}
+			}
+			deletion := rediscmd.NewWriteTransaction(key, command)
 			deletions = append(deletions, rediscmd.AddConditions(deletion, stored[index].Conditions...))
 			repaired = append(repaired, e)
 		}

@@ -45,11 +45,11 @@ func (s *sortedLines) Close() error {
 	return errors.Join(s.database.Close(), os.RemoveAll(s.directory))
 }
 
-// encodeName gives no name an encoding that is a prefix of another's.
+// encodeName gives no name an encoding that is a prefix of another's. Lists sort before rows.
 func encodeName(name compare.Name) []byte {
-	encoded := []byte{0}
+	encoded := []byte{1}
 	if name.IsRedisKey {
-		encoded[0] = 1
+		encoded[0] = 0
 	}
 	for _, part := range []string{name.Namespace, name.Key, name.SortKey} {
 		encoded = append(binary.BigEndian.AppendUint16(encoded, uint16(len(part))), part...)
@@ -58,7 +58,7 @@ func encodeName(name compare.Name) []byte {
 }
 
 func decodeName(encoded []byte) compare.Name {
-	name := compare.Name{IsRedisKey: encoded[0] == 1}
+	name := compare.Name{IsRedisKey: encoded[0] == 0}
 	encoded = encoded[1:]
 	for _, part := range []*string{&name.Namespace, &name.Key, &name.SortKey} {
 		end := 2 + int(binary.BigEndian.Uint16(encoded))
