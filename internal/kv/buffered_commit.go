@@ -25,7 +25,7 @@ func (b *Batch) isBufferable() bool {
 	if b.state.Shard != previous.Shard || b.state.RequestWatermarkMs != previous.RequestWatermarkMs || b.state.EntryVersion != previous.EntryVersion ||
 		b.state.IsCorrupt != previous.IsCorrupt || b.state.PendingReconfiguration != previous.PendingReconfiguration ||
 		b.state.Namespaces != previous.Namespaces ||
-		b.discard != nil || b.hasMigratedRecords || b.changesCursor || rows != nil && rows.deletedPrefixes != nil {
+		b.discard != nil || b.compactedPrefixes != nil || b.changesCursor || rows != nil && rows.deletedPrefixes != nil {
 		return false
 	}
 	return b.shard.buffer.IsWorthBuffering(len(b.memory.encoded) + rows.getSizeBytes())

@@ -42,6 +42,8 @@ type call struct {
 	requestID []byte
 	// job, if set, runs in place of the program.
 	job *scriptJob
+	// isPurge replaces the program with the purge of the partition.
+	isPurge bool
 	// needsReadProgram is set on a read whose reply was too large for a program with writes.
 	needsReadProgram bool
 	// next is the index of the following call of the same program.
@@ -60,7 +62,7 @@ func (c *call) isWrite() bool {
 
 // isExclusive reports whether the call needs a program of its own.
 func (c *call) isExclusive() bool {
-	return c.requestID != nil || c.flags&(wire.RedisTransaction|wire.RedisFingerprint) != 0
+	return c.requestID != nil || c.isPurge || c.flags&(wire.RedisTransaction|wire.RedisFingerprint) != 0
 }
 
 // A group is the calls of one partition that a round sends as one operation.
@@ -278,6 +280,10 @@ func (p *pipeline) buildOperations(calls []call) []*wire.Operation {
 			operation.Type, operation.RequestId = wire.OpResolve, planned.fenceID
 			continue
 		}
+		if first.isPurge {
+			setPurge(operation, first.requestID)
+			continue
+		}
 		start := len(p.programs)
 		p.programs = rediscmd.AppendProgramHeader(p.programs, planned.flags)
 		for index, remaining := planned.first, planned.count; remaining > 0; index, remaining = calls[index].next, remaining-1 {
@@ -304,6 +310,9 @@ func (p *pipeline) applyResult(calls []call, sent *group, operation *wire.Operat
 	switch {
 	case sent.fenceID != nil:
 		return isResolved(operation.RequestId, result)
+	case code == wire.CodeOK && calls[sent.first].isPurge:
+		calls[sent.first].reply = okReply
+		return true
 	case code == wire.CodeOK:
 		p.distributeReplies(calls, sent, result)
 		return true
