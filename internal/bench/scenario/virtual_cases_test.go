@@ -85,7 +85,9 @@ func TestBurstOverSlowNetworkIsAdmittedSteadily(t *testing.T) {
 	result := burst.run(t)
 	expectFigure(t, "burst_goodput_ratio", result.goodputRatio, 0.9, 1.5)
 	expectFigure(t, "broken_action_ratio", result.brokenRatio, 0, 0)
-	for second := range slices.Chunk(result.measured.selectBursts(result.series, 2*time.Second), result.measured.countIntervals(time.Second)) {
+	burst.spec.Burst.TargetDelay = 2 * time.Second
+	during := result.measured.selectSpans(result.series, burst.spec.Burst.listTargetSpans())
+	for second := range slices.Chunk(during, result.measured.countIntervals(time.Second)) {
 		expectFigure(t, "goodput of one second over the mean", float64(load.MergeSummaries(second).SucceededCount)/result.capacity/result.goodputRatio, 0.7, 1.3)
 	}
 }
