@@ -89,6 +89,7 @@ func (r *burstRun) findSourceLoad(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("burst.source.search_rate=%v: %w", source.SearchRate, err)
 	}
+	r.waitForIdleStorage(ctx)
 	r.sourceLoad.Capacity = float64(found.Rate)
 	r.sourceLoad.Rate = r.burst.getAddedRate(r.sourceLoad.Capacity)
 	usedCPUs := float64(found.ClientCPUPerCall*found.CallsPerSecond) / 1e6

@@ -9,6 +9,7 @@ burst:
   random: true
   own_capacity: true
   confirm_duration: 8s
+  max_settle_time: 15s
   baseline_duration: 20s
   # A window has its 2,000 actions at any rate from 67 actions/s.
   recovery: {max_window: 30s}
