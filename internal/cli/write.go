@@ -45,7 +45,7 @@ func (f *writeFlags) registerWrite(command *cobra.Command, storesValue bool) {
 func (f *writeFlags) registerRequest(command *cobra.Command) {
 	f.registerWithNamespace(command)
 	command.Flags().StringVar(&f.requestID, "request-id", "", "apply at most once, however often the command is repeated with this ID;\n"+
-		"a UUIDv7 or ULID is recorded for a day, and any other ID permanently, at about 40 bytes per replica")
+		"a UUIDv7 or ULID is recorded for a day, and any other ID permanently, at about 45 bytes per replica")
 }
 
 func (f *writeFlags) registerTTL(command *cobra.Command) {
