@@ -1,0 +1,75 @@
+# Overload traffic that nobody tuned to
+
+## The problem
+
+Each overload scenario was written for one known failure, and the limiters were then tuned until it passed. Three scenarios that a
+tester wrote afterwards, with another pool size, value size and number of callers, failed. The random workloads in virtual time have no
+sockets, handshakes or sidecars, and that is where those failures spent their CPU time.
+
+## The design
+
+`overload-random` draws an ordinary burst scenario from its seed. A second runner would have needed its own figures and checks, and a miss
+could not have been reduced by editing a file. The burst runner gained what the draws need, as keys that any file can use: an inline
+workload, Redis clients, client settings, a deadline and a retry policy for the source, and a delay for the fault.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| What are load and goodput when two kinds of action differ a hundredfold in cost? | Actions over the baseline's capacity: seed 4 has capacities of 11,085 and 146 actions/s, so the ratio would mean nothing. A cost model: it would encode today's implementation | A search for each traffic alone, and a sum of ratios. It adds about 20 s |
+| How are targets and a fault combined? | A fault throughout the burst: no store keeps a goodput of 0.9 with a third of its CPUs paused, so most bounds would have to go | The fault takes the last third. The bounds on the burst cover the time before it, and the recovery bound covers both. Success during the fault is reported without a bound |
+| Where does a retry with backoff count? | Within the stage: the client's own delay would count as refusal latency | Each attempt is an action |
+| How large may the burst be? | The drawn rate regardless of the machine: the source would measure its own run queue | At most what 70% of the source's CPUs can offer, from its CPU time in the search. Below 1.2 times the capacity, or with lag, the run is invalid |
+
+Two combinations are excluded, because no store could meet their targets:
+
+- A killed node stays down, so that fault has a baseline of at most 50%.
+- Isolation has no bound if the burst comes from the baseline's own tenants, or if one baseline tenant uses more than the baseline leaves
+  free. Any fair division limits such a tenant.
+
+`overload-http-tenant` keeps its bursting clients in the measuring process. In a process of their own they would need other keys, and the
+gateways' concurrency would omit them, so the scenario would be less strict.
+
+## What the first runs changed
+
+- In seed 1 the baseline's p99 was 246 ms, because storage was busy in its first seconds. Any latency after the burst then counted as a
+  recovery. A baseline above the capacity's own limit of 100 ms now makes the run invalid. The run also waits for idle storage after the
+  source's search; that its compactions were the cause is a guess.
+- A capacity from 2 s trials is confirmed for 8 s, since a baseline of 85% leaves little room for an overestimate.
+
+A capacity that is too low is not detected. The burst may then overload nothing, which shows as a goodput far above 1 (5.35 in seed 12).
+
+## Results before the fair queue
+
+One run per seed. No run had a wrong answer. "Others" is the success ratio of the baseline traffic before the fault, in parentheses where it has no
+bound. "Late" is the pooled p99 from 30 to 60 s over the baseline's. Steal time is that of the whole machine.
+
+Two runs at a time on an otherwise idle machine, with 16 CPUs each:
+
+| Seed | Baseline; burst; fault | Recovery | Late | Goodput | Others | Broken | Timeouts | Refusal p99, SDK / other | Steal | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 11 | SDK; SDK, 347 KB values; slow node | 0.25 s | 0.92 | 0.79 | (67%) | 0 | 0.2% | 287 / - ms | 408 s | Invalid: baseline |
+| 12 | Redis; HTTP, single calls; loss | 0 s | 1.13 | 5.35 | 100% | 0 | 0 | - | 239 s | Invalid: baseline |
+| 13 | SDK; HTTP with TLS, 2 idle connections; kill | 0.75 s | 0.98 | 0.45 | (0%) | 0.9% | 4.4% | 471 / 881 ms | 0.4 s | Miss |
+| 14 | HTTP; HTTP without reuse; paused node | 6.25 s | 0.94 | 0.62 | 99.0% | 4.5% | 4.1% | - / 457 ms | 0.4 s | Miss |
+| 15 | HTTP; HTTP, 360 ms, 6 attempts; slow node | 3.75 s | 0.49 | 0.21 | 24% | 98% | 98% | - / 434 ms | 0.6 s | Invalid: baseline |
+| 16 | SDK; SDK, 220 ms, half writes; delay | Never | 1.31 | 1.12 | (89%) | 13% | 9.0% | 5.7 / - ms | 0.6 s | Miss |
+
+On 6 CPUs that other clusters also used, so these are only leads. Seeds 1 and 2 ran before the check of the baseline existed.
+
+| Seed | Baseline; burst; fault | Recovery | Late | Goodput | Others | Broken | Timeouts | Refusal p99, SDK / other | Steal | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | SDK; Redis, 129 KB values; paused node | 7.25 s | 2.02 | 0.91 | 96.7% | 0 | 0.02% | 5.3 / 25 ms | 3.9 s | Miss; baseline p99 of 246 ms |
+| 2 | SDK; Redis, 251 KB values; paused node | - | - | 1.59 | (100%) | 0 | 1.1% | - / 11 ms | 1.6 s | Miss; baseline refused |
+| 3 | HTTP with TLS; HTTP, 246 calls; delay | Never | 1.95 | 0.03 | 2.9% | 96% | 98% | - | 4.7 s | Invalid: lag |
+| 4 | SDK with TLS; HTTP, 12 stages; slow gateway | Never | 1.09 | 1.17 | 80% | 1.2% | 2.4% | 926 / 532 ms | 2.2 s | Invalid: lag |
+| 5 | SDK with TLS; SDK, single calls; loss | 22 s | 1.05 | 1.71 | 100%, p99 3.8 times | 0 | 0 | 50 / - ms | 8.2 s | Miss |
+| 6 | SDK; SDK, 326 gets; paused node | 0 s | 0.74 | 1.18 | 98.9% | 0 | 0 | 15 / - ms | 12.5 s | Miss |
+| 7 | SDK; HTTP, 3 gets; paused gateway | 0 s | 0.93 | 0.87 | (100%) | 0 | 0 | - / 172 ms | 3.4 s | Invalid: source lag |
+
+The misses fall into four groups. None was profiled.
+
+- **Connection churn** (3, 13, 14, 15). Small pools and timeouts close HTTP connections, and every tenant fails. In seed 3 nothing was refused,
+  and almost nothing succeeded for 28 s after the burst.
+- **Short deadlines** (2, 16) end in timeouts instead of refusals.
+- **Wide or large reads** (1, 4, 5, 6) get other tenants refused or slowed.
+- **Shedding outlasts its cause** (1, 2). In seed 2, before the burst, a stall of 50 ms made the SDK shed over 95% of the actions for 0.75 s,
+  while the gateways were nearly idle.
