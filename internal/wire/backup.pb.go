@@ -87,7 +87,9 @@ type BackupRow struct {
 	// Unix milliseconds, or 0 for no expiry.
 	ExpiresAtMs uint64 `protobuf:"varint,6,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
 	// A Redis command has set expires_at_ms for the row's whole hash.
-	IsHashExpiry  bool `protobuf:"varint,7,opt,name=is_hash_expiry,json=isHashExpiry,proto3" json:"is_hash_expiry,omitempty"`
+	IsHashExpiry bool `protobuf:"varint,7,opt,name=is_hash_expiry,json=isHashExpiry,proto3" json:"is_hash_expiry,omitempty"`
+	// The upper half of the row's hash, if namespace_id has ShardKeyNamespaceBit.
+	ShardKeyHash  uint32 `protobuf:"fixed32,220,opt,name=shard_key_hash,json=shardKeyHash,proto3" json:"shard_key_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +171,13 @@ func (x *BackupRow) GetIsHashExpiry() bool {
 		return x.IsHashExpiry
 	}
 	return false
+}
+
+func (x *BackupRow) GetShardKeyHash() uint32 {
+	if x != nil {
+		return x.ShardKeyHash
+	}
+	return 0
 }
 
 // BackupRecord is the outcome of a request ID in one partition.
@@ -1218,7 +1227,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x1ainternal/wire/backup.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1dinternal/wire/namespace.proto\x1a\x1finternal/wire/replication.proto\"l\n" +
 	"\rBackupEntries\x12(\n" +
 	"\x04rows\x18\x01 \x03(\v2\x14.kvgate.v1.BackupRowR\x04rows\x121\n" +
-	"\arecords\x18\x02 \x03(\v2\x17.kvgate.v1.BackupRecordR\arecords\"\xe8\x01\n" +
+	"\arecords\x18\x02 \x03(\v2\x17.kvgate.v1.BackupRecordR\arecords\"\x8f\x02\n" +
 	"\tBackupRow\x12!\n" +
 	"\fnamespace_id\x18\x01 \x01(\rR\vnamespaceId\x12#\n" +
 	"\rpartition_key\x18\x02 \x01(\fR\fpartitionKey\x12\x19\n" +
@@ -1226,7 +1235,8 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\"\n" +
 	"\rexpires_at_ms\x18\x06 \x01(\x04R\vexpiresAtMs\x12$\n" +
-	"\x0eis_hash_expiry\x18\a \x01(\bR\fisHashExpiry\"\x86\x03\n" +
+	"\x0eis_hash_expiry\x18\a \x01(\bR\fisHashExpiry\x12%\n" +
+	"\x0eshard_key_hash\x18\xdc\x01 \x01(\aR\fshardKeyHash\"\x86\x03\n" +
 	"\fBackupRecord\x12!\n" +
 	"\fnamespace_id\x18\x01 \x01(\rR\vnamespaceId\x12#\n" +
 	"\rpartition_key\x18\x02 \x01(\fR\fpartitionKey\x12\x1d\n" +

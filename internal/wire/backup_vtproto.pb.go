@@ -59,6 +59,7 @@ func (m *BackupRow) CloneVT() *BackupRow {
 	r.Version = m.Version
 	r.ExpiresAtMs = m.ExpiresAtMs
 	r.IsHashExpiry = m.IsHashExpiry
+	r.ShardKeyHash = m.ShardKeyHash
 	if rhs := m.PartitionKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -540,6 +541,9 @@ func (this *BackupRow) EqualVT(that *BackupRow) bool {
 		return false
 	}
 	if this.IsHashExpiry != that.IsHashExpiry {
+		return false
+	}
+	if this.ShardKeyHash != that.ShardKeyHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1229,6 +1233,14 @@ func (m *BackupRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShardKeyHash != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ShardKeyHash))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe5
 	}
 	if m.IsHashExpiry {
 		i--
@@ -2271,6 +2283,9 @@ func (m *BackupRow) SizeVT() (n int) {
 	if m.IsHashExpiry {
 		n += 2
 	}
+	if m.ShardKeyHash != 0 {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3003,6 +3018,16 @@ func (m *BackupRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsHashExpiry = bool(v != 0)
+		case 220:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardKeyHash", wireType)
+			}
+			m.ShardKeyHash = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ShardKeyHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5490,6 +5515,16 @@ func (m *BackupRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsHashExpiry = bool(v != 0)
+		case 220:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardKeyHash", wireType)
+			}
+			m.ShardKeyHash = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ShardKeyHash = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

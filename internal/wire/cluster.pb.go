@@ -598,7 +598,7 @@ func (x *ClusterConfig) GetRestores() []*NamespaceRestore {
 // NamespaceRestore loads namespaces of a backup under new IDs. It is removed when one of them is dropped.
 type NamespaceRestore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first namespace ID that it has reserved.
+	// The first namespace ID that it has reserved, without ShardKeyNamespaceBit.
 	Id       uint32 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	BackupId uint64 `protobuf:"fixed64,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
 	// It restores a whole cluster, not one namespace.
@@ -1175,7 +1175,9 @@ type Namespace struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// At least 1; 0 belongs to the metadata shard.
-	Id            uint32 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint32 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// It never changes. Present exactly if id has ShardKeyNamespaceBit.
+	ShardKey      *ShardKey `protobuf:"bytes,220,opt,name=shard_key,json=shardKey,proto3" json:"shard_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1222,6 +1224,13 @@ func (x *Namespace) GetId() uint32 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *Namespace) GetShardKey() *ShardKey {
+	if x != nil {
+		return x.ShardKey
+	}
+	return nil
 }
 
 type Tenant struct {
@@ -2177,7 +2186,9 @@ type ReplicaReport struct {
 	// Leader: why it refuses calls, apart from overload.
 	RefusalReasons []RefusalReason `protobuf:"varint,50,rep,packed,name=refusal_reasons,json=refusalReasons,proto3,enum=kvgate.v1.RefusalReason" json:"refusal_reasons,omitempty"`
 	// Leader: the followers that need a snapshot.
-	Snapshots     []*SnapshotProgress `protobuf:"bytes,80,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Snapshots []*SnapshotProgress `protobuf:"bytes,80,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// The applied entry version. An earlier release leaves it at 0.
+	EntryVersion  uint32 `protobuf:"varint,220,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2366,6 +2377,13 @@ func (x *ReplicaReport) GetSnapshots() []*SnapshotProgress {
 	return nil
 }
 
+func (x *ReplicaReport) GetEntryVersion() uint32 {
+	if x != nil {
+		return x.EntryVersion
+	}
+	return 0
+}
+
 // SnapshotProgress covers a leader's attempts to send a snapshot to one follower.
 type SnapshotProgress struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2511,8 +2529,11 @@ type ShardUsage struct {
 	// substantial part on both sides. size_split_hash is computed only above ShardLimits.max_size_mib.
 	SizeSplitHash uint64 `protobuf:"fixed64,4,opt,name=size_split_hash,json=sizeSplitHash,proto3" json:"size_split_hash,omitempty"`
 	LoadSplitHash uint64 `protobuf:"fixed64,5,opt,name=load_split_hash,json=loadSplitHash,proto3" json:"load_split_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Present if the split point above is 0 because one shard key has most of the size, or of the load.
+	LargestShardKey *ShardKeyUsage `protobuf:"bytes,220,opt,name=largest_shard_key,json=largestShardKey,proto3" json:"largest_shard_key,omitempty"`
+	BusiestShardKey *ShardKeyUsage `protobuf:"bytes,221,opt,name=busiest_shard_key,json=busiestShardKey,proto3" json:"busiest_shard_key,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardUsage) Reset() {
@@ -2580,6 +2601,151 @@ func (x *ShardUsage) GetLoadSplitHash() uint64 {
 	return 0
 }
 
+func (x *ShardUsage) GetLargestShardKey() *ShardKeyUsage {
+	if x != nil {
+		return x.LargestShardKey
+	}
+	return nil
+}
+
+func (x *ShardUsage) GetBusiestShardKey() *ShardKeyUsage {
+	if x != nil {
+		return x.BusiestShardKey
+	}
+	return nil
+}
+
+// ShardKeyUsage describes the partitions that share one value of their namespace's shard key.
+type ShardKeyUsage struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	NamespaceId uint32                 `protobuf:"varint,1,opt,name=namespace_id,json=namespaceId,proto3" json:"namespace_id,omitempty"`
+	Value       []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// Estimates. One of them is set.
+	SizeBytes      uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	CallsPerSecond uint32 `protobuf:"varint,4,opt,name=calls_per_second,json=callsPerSecond,proto3" json:"calls_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ShardKeyUsage) Reset() {
+	*x = ShardKeyUsage{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardKeyUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardKeyUsage) ProtoMessage() {}
+
+func (x *ShardKeyUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardKeyUsage.ProtoReflect.Descriptor instead.
+func (*ShardKeyUsage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ShardKeyUsage) GetNamespaceId() uint32 {
+	if x != nil {
+		return x.NamespaceId
+	}
+	return 0
+}
+
+func (x *ShardKeyUsage) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *ShardKeyUsage) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *ShardKeyUsage) GetCallsPerSecond() uint32 {
+	if x != nil {
+		return x.CallsPerSecond
+	}
+	return 0
+}
+
+// OversizedShardKey keeps its shard above a limit of ShardLimits, because no split divides it.
+type OversizedShardKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Namespace     string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Usage         *ShardKeyUsage         `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OversizedShardKey) Reset() {
+	*x = OversizedShardKey{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OversizedShardKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OversizedShardKey) ProtoMessage() {}
+
+func (x *OversizedShardKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OversizedShardKey.ProtoReflect.Descriptor instead.
+func (*OversizedShardKey) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *OversizedShardKey) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *OversizedShardKey) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *OversizedShardKey) GetUsage() *ShardKeyUsage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
 // BootstrapRequest creates the replicas that state assigns to the node. It is idempotent.
 type BootstrapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2592,7 +2758,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2604,7 +2770,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2617,7 +2783,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BootstrapRequest) GetState() *ClusterState {
@@ -2659,7 +2825,7 @@ type ShardAdminRequest struct {
 
 func (x *ShardAdminRequest) Reset() {
 	*x = ShardAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2837,7 @@ func (x *ShardAdminRequest) String() string {
 func (*ShardAdminRequest) ProtoMessage() {}
 
 func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2850,7 @@ func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAdminRequest.ProtoReflect.Descriptor instead.
 func (*ShardAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardAdminRequest) GetNodeId() uint64 {
@@ -2877,7 +3043,7 @@ type SplitShard struct {
 
 func (x *SplitShard) Reset() {
 	*x = SplitShard{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +3055,7 @@ func (x *SplitShard) String() string {
 func (*SplitShard) ProtoMessage() {}
 
 func (x *SplitShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +3068,7 @@ func (x *SplitShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitShard.ProtoReflect.Descriptor instead.
 func (*SplitShard) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SplitShard) GetConfigIndex() uint64 {
@@ -2942,7 +3108,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[32]
+	mi := &file_internal_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3120,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[32]
+	mi := &file_internal_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3133,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChangeReplicas) GetConfigIndex() uint64 {
@@ -3030,7 +3196,7 @@ type TrustSurvivors struct {
 
 func (x *TrustSurvivors) Reset() {
 	*x = TrustSurvivors{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[33]
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3208,7 @@ func (x *TrustSurvivors) String() string {
 func (*TrustSurvivors) ProtoMessage() {}
 
 func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[33]
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3221,7 @@ func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustSurvivors.ProtoReflect.Descriptor instead.
 func (*TrustSurvivors) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TrustSurvivors) GetLostNodeIds() []uint64 {
@@ -3090,7 +3256,7 @@ type ForceReconfiguration struct {
 
 func (x *ForceReconfiguration) Reset() {
 	*x = ForceReconfiguration{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[34]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3268,7 @@ func (x *ForceReconfiguration) String() string {
 func (*ForceReconfiguration) ProtoMessage() {}
 
 func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[34]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3281,7 @@ func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceReconfiguration.ProtoReflect.Descriptor instead.
 func (*ForceReconfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ForceReconfiguration) GetLostNodeIds() []uint64 {
@@ -3165,7 +3331,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3177,7 +3343,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3190,7 +3356,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AdminResponse) GetCode() Code {
@@ -3226,7 +3392,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[36]
+	mi := &file_internal_wire_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3404,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[36]
+	mi := &file_internal_wire_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3417,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *JoinRequest) GetNode() *Node {
@@ -3294,7 +3460,7 @@ type ClusterAdminRequest struct {
 
 func (x *ClusterAdminRequest) Reset() {
 	*x = ClusterAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[37]
+	mi := &file_internal_wire_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3306,7 +3472,7 @@ func (x *ClusterAdminRequest) String() string {
 func (*ClusterAdminRequest) ProtoMessage() {}
 
 func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[37]
+	mi := &file_internal_wire_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3319,7 +3485,7 @@ func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterAdminRequest.ProtoReflect.Descriptor instead.
 func (*ClusterAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ClusterAdminRequest) GetAction() isClusterAdminRequest_Action {
@@ -3509,7 +3675,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[38]
+	mi := &file_internal_wire_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3521,7 +3687,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[38]
+	mi := &file_internal_wire_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3534,7 +3700,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RelayRequest) GetAddress() string {
@@ -3610,7 +3776,7 @@ type DismissGateways struct {
 
 func (x *DismissGateways) Reset() {
 	*x = DismissGateways{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[39]
+	mi := &file_internal_wire_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3622,7 +3788,7 @@ func (x *DismissGateways) String() string {
 func (*DismissGateways) ProtoMessage() {}
 
 func (x *DismissGateways) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[39]
+	mi := &file_internal_wire_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3635,7 +3801,7 @@ func (x *DismissGateways) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissGateways.ProtoReflect.Descriptor instead.
 func (*DismissGateways) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DismissGateways) GetAddresses() []string {
@@ -3653,7 +3819,7 @@ type ClusterStatusRequest struct {
 
 func (x *ClusterStatusRequest) Reset() {
 	*x = ClusterStatusRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[40]
+	mi := &file_internal_wire_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3831,7 @@ func (x *ClusterStatusRequest) String() string {
 func (*ClusterStatusRequest) ProtoMessage() {}
 
 func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[40]
+	mi := &file_internal_wire_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3844,7 @@ func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*ClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 type ClusterStatus struct {
@@ -3707,13 +3873,15 @@ type ClusterStatus struct {
 	MayBeOutdated bool `protobuf:"varint,81,opt,name=may_be_outdated,json=mayBeOutdated,proto3" json:"may_be_outdated,omitempty"`
 	// Describes each pair of voters that would refuse writes with a TTL after the stop of their shard's third voter. Sorted.
 	ClockConflicts []string `protobuf:"bytes,82,rep,name=clock_conflicts,json=clockConflicts,proto3" json:"clock_conflicts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In the order of shards.
+	OversizedShardKeys []*OversizedShardKey `protobuf:"bytes,220,rep,name=oversized_shard_keys,json=oversizedShardKeys,proto3" json:"oversized_shard_keys,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[41]
+	mi := &file_internal_wire_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3725,7 +3893,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[41]
+	mi := &file_internal_wire_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3738,7 +3906,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{41}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ClusterStatus) GetError() string {
@@ -3846,6 +4014,13 @@ func (x *ClusterStatus) GetClockConflicts() []string {
 	return nil
 }
 
+func (x *ClusterStatus) GetOversizedShardKeys() []*OversizedShardKey {
+	if x != nil {
+		return x.OversizedShardKeys
+	}
+	return nil
+}
+
 type ShardSummary struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	ShardId  uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -3862,7 +4037,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[42]
+	mi := &file_internal_wire_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3874,7 +4049,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[42]
+	mi := &file_internal_wire_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3887,7 +4062,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{42}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ShardSummary) GetShardId() uint64 {
@@ -3943,7 +4118,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[43]
+	mi := &file_internal_wire_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3955,7 +4130,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[43]
+	mi := &file_internal_wire_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3968,7 +4143,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{43}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -4038,7 +4213,7 @@ type ShardProblem struct {
 
 func (x *ShardProblem) Reset() {
 	*x = ShardProblem{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[44]
+	mi := &file_internal_wire_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4050,7 +4225,7 @@ func (x *ShardProblem) String() string {
 func (*ShardProblem) ProtoMessage() {}
 
 func (x *ShardProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[44]
+	mi := &file_internal_wire_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4063,7 +4238,7 @@ func (x *ShardProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProblem.ProtoReflect.Descriptor instead.
 func (*ShardProblem) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{44}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ShardProblem) GetShardId() uint64 {
@@ -4176,10 +4351,11 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\"T\n" +
 	"\x12RevokedCertificate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12&\n" +
-	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"/\n" +
+	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"b\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\rR\x02id\"\x99\x01\n" +
+	"\x02id\x18\x02 \x01(\rR\x02id\x121\n" +
+	"\tshard_key\x18\xdc\x01 \x01(\v2\x13.kvgate.v1.ShardKeyR\bshardKey\"\x99\x01\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12/\n" +
@@ -4257,7 +4433,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0enever_answered\x18\x04 \x01(\bR\rneverAnswered\x12\"\n" +
 	"\rcrash_loop_ms\x18\x05 \x01(\x04R\vcrashLoopMs\x12*\n" +
 	"\x11clock_conflict_ms\x18\x06 \x01(\x12R\x0fclockConflictMs\x12G\n" +
-	"\x12reported_condition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\x11reportedCondition\"\xfb\x06\n" +
+	"\x12reported_condition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\x11reportedCondition\"\xa1\a\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -4284,7 +4460,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\acorrupt\x18\x13 \x01(\bR\acorrupt\x12+\n" +
 	"\x05usage\x18\x19 \x01(\v2\x15.kvgate.v1.ShardUsageR\x05usage\x12A\n" +
 	"\x0frefusal_reasons\x182 \x03(\x0e2\x18.kvgate.v1.RefusalReasonR\x0erefusalReasons\x129\n" +
-	"\tsnapshots\x18P \x03(\v2\x1b.kvgate.v1.SnapshotProgressR\tsnapshots\"\x98\x01\n" +
+	"\tsnapshots\x18P \x03(\v2\x1b.kvgate.v1.SnapshotProgressR\tsnapshots\x12$\n" +
+	"\rentry_version\x18\xdc\x01 \x01(\rR\fentryVersion\"\x98\x01\n" +
 	"\x10SnapshotProgress\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12$\n" +
@@ -4294,7 +4471,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\rVersionSample\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
-	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\"\xd1\x01\n" +
+	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\"\xdf\x02\n" +
 	"\n" +
 	"ShardUsage\x12\x1d\n" +
 	"\n" +
@@ -4302,7 +4479,19 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x10calls_per_second\x18\x02 \x01(\rR\x0ecallsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x03 \x01(\rR\x0fwritesPerSecond\x12&\n" +
 	"\x0fsize_split_hash\x18\x04 \x01(\x06R\rsizeSplitHash\x12&\n" +
-	"\x0fload_split_hash\x18\x05 \x01(\x06R\rloadSplitHash\"c\n" +
+	"\x0fload_split_hash\x18\x05 \x01(\x06R\rloadSplitHash\x12E\n" +
+	"\x11largest_shard_key\x18\xdc\x01 \x01(\v2\x18.kvgate.v1.ShardKeyUsageR\x0flargestShardKey\x12E\n" +
+	"\x11busiest_shard_key\x18\xdd\x01 \x01(\v2\x18.kvgate.v1.ShardKeyUsageR\x0fbusiestShardKey\"\x91\x01\n" +
+	"\rShardKeyUsage\x12!\n" +
+	"\fnamespace_id\x18\x01 \x01(\rR\vnamespaceId\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x12(\n" +
+	"\x10calls_per_second\x18\x04 \x01(\rR\x0ecallsPerSecond\"|\n" +
+	"\x11OversizedShardKey\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1c\n" +
+	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12.\n" +
+	"\x05usage\x18\x03 \x01(\v2\x18.kvgate.v1.ShardKeyUsageR\x05usage\"c\n" +
 	"\x10BootstrapRequest\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.kvgate.v1.ClusterStateR\x05state\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"\xa0\x05\n" +
@@ -4384,7 +4573,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\arequest\"/\n" +
 	"\x0fDismissGateways\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x16\n" +
-	"\x14ClusterStatusRequest\"\xab\x05\n" +
+	"\x14ClusterStatusRequest\"\xfc\x05\n" +
 	"\rClusterStatus\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -4402,7 +4591,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\rlost_gateways\x18F \x03(\v2\x17.kvgate.v1.KnownGatewayR\flostGateways\x12#\n" +
 	"\rreporter_name\x18P \x01(\tR\freporterName\x12&\n" +
 	"\x0fmay_be_outdated\x18Q \x01(\bR\rmayBeOutdated\x12'\n" +
-	"\x0fclock_conflicts\x18R \x03(\tR\x0eclockConflicts\"\xb7\x01\n" +
+	"\x0fclock_conflicts\x18R \x03(\tR\x0eclockConflicts\x12O\n" +
+	"\x14oversized_shard_keys\x18\xdc\x01 \x03(\v2\x1c.kvgate.v1.OversizedShardKeyR\x12oversizedShardKeys\"\xb7\x01\n" +
 	"\fShardSummary\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12$\n" +
@@ -4449,7 +4639,7 @@ func file_internal_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_internal_wire_cluster_proto_goTypes = []any{
 	(NodeState)(0),                    // 0: kvgate.v1.NodeState
 	(ReplicaRole)(0),                  // 1: kvgate.v1.ReplicaRole
@@ -4482,29 +4672,32 @@ var file_internal_wire_cluster_proto_goTypes = []any{
 	(*SnapshotProgress)(nil),          // 28: kvgate.v1.SnapshotProgress
 	(*VersionSample)(nil),             // 29: kvgate.v1.VersionSample
 	(*ShardUsage)(nil),                // 30: kvgate.v1.ShardUsage
-	(*BootstrapRequest)(nil),          // 31: kvgate.v1.BootstrapRequest
-	(*ShardAdminRequest)(nil),         // 32: kvgate.v1.ShardAdminRequest
-	(*SplitShard)(nil),                // 33: kvgate.v1.SplitShard
-	(*ChangeReplicas)(nil),            // 34: kvgate.v1.ChangeReplicas
-	(*TrustSurvivors)(nil),            // 35: kvgate.v1.TrustSurvivors
-	(*ForceReconfiguration)(nil),      // 36: kvgate.v1.ForceReconfiguration
-	(*AdminResponse)(nil),             // 37: kvgate.v1.AdminResponse
-	(*JoinRequest)(nil),               // 38: kvgate.v1.JoinRequest
-	(*ClusterAdminRequest)(nil),       // 39: kvgate.v1.ClusterAdminRequest
-	(*RelayRequest)(nil),              // 40: kvgate.v1.RelayRequest
-	(*DismissGateways)(nil),           // 41: kvgate.v1.DismissGateways
-	(*ClusterStatusRequest)(nil),      // 42: kvgate.v1.ClusterStatusRequest
-	(*ClusterStatus)(nil),             // 43: kvgate.v1.ClusterStatus
-	(*ShardSummary)(nil),              // 44: kvgate.v1.ShardSummary
-	(*NodeStatus)(nil),                // 45: kvgate.v1.NodeStatus
-	(*ShardProblem)(nil),              // 46: kvgate.v1.ShardProblem
-	(*NamespaceSet)(nil),              // 47: kvgate.v1.NamespaceSet
-	(*HashRange)(nil),                 // 48: kvgate.v1.HashRange
-	(*ShardLeader)(nil),               // 49: kvgate.v1.ShardLeader
-	(NodeCondition)(0),                // 50: kvgate.v1.NodeCondition
-	(RefusalReason)(0),                // 51: kvgate.v1.RefusalReason
-	(Code)(0),                         // 52: kvgate.v1.Code
-	(*Refusal)(nil),                   // 53: kvgate.v1.Refusal
+	(*ShardKeyUsage)(nil),             // 31: kvgate.v1.ShardKeyUsage
+	(*OversizedShardKey)(nil),         // 32: kvgate.v1.OversizedShardKey
+	(*BootstrapRequest)(nil),          // 33: kvgate.v1.BootstrapRequest
+	(*ShardAdminRequest)(nil),         // 34: kvgate.v1.ShardAdminRequest
+	(*SplitShard)(nil),                // 35: kvgate.v1.SplitShard
+	(*ChangeReplicas)(nil),            // 36: kvgate.v1.ChangeReplicas
+	(*TrustSurvivors)(nil),            // 37: kvgate.v1.TrustSurvivors
+	(*ForceReconfiguration)(nil),      // 38: kvgate.v1.ForceReconfiguration
+	(*AdminResponse)(nil),             // 39: kvgate.v1.AdminResponse
+	(*JoinRequest)(nil),               // 40: kvgate.v1.JoinRequest
+	(*ClusterAdminRequest)(nil),       // 41: kvgate.v1.ClusterAdminRequest
+	(*RelayRequest)(nil),              // 42: kvgate.v1.RelayRequest
+	(*DismissGateways)(nil),           // 43: kvgate.v1.DismissGateways
+	(*ClusterStatusRequest)(nil),      // 44: kvgate.v1.ClusterStatusRequest
+	(*ClusterStatus)(nil),             // 45: kvgate.v1.ClusterStatus
+	(*ShardSummary)(nil),              // 46: kvgate.v1.ShardSummary
+	(*NodeStatus)(nil),                // 47: kvgate.v1.NodeStatus
+	(*ShardProblem)(nil),              // 48: kvgate.v1.ShardProblem
+	(*NamespaceSet)(nil),              // 49: kvgate.v1.NamespaceSet
+	(*ShardKey)(nil),                  // 50: kvgate.v1.ShardKey
+	(*HashRange)(nil),                 // 51: kvgate.v1.HashRange
+	(*ShardLeader)(nil),               // 52: kvgate.v1.ShardLeader
+	(NodeCondition)(0),                // 53: kvgate.v1.NodeCondition
+	(RefusalReason)(0),                // 54: kvgate.v1.RefusalReason
+	(Code)(0),                         // 55: kvgate.v1.Code
+	(*Refusal)(nil),                   // 56: kvgate.v1.Refusal
 }
 var file_internal_wire_cluster_proto_depIdxs = []int32{
 	5,  // 0: kvgate.v1.ClusterState.nodes:type_name -> kvgate.v1.Node
@@ -4518,60 +4711,65 @@ var file_internal_wire_cluster_proto_depIdxs = []int32{
 	10, // 8: kvgate.v1.ClusterConfig.connections:type_name -> kvgate.v1.ConnectionCaps
 	11, // 9: kvgate.v1.ClusterConfig.shards:type_name -> kvgate.v1.ShardLimits
 	12, // 10: kvgate.v1.ClusterConfig.access:type_name -> kvgate.v1.AccessPolicy
-	47, // 11: kvgate.v1.ClusterConfig.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
+	49, // 11: kvgate.v1.ClusterConfig.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
 	7,  // 12: kvgate.v1.ClusterConfig.restores:type_name -> kvgate.v1.NamespaceRestore
 	8,  // 13: kvgate.v1.NamespaceRestore.namespaces:type_name -> kvgate.v1.RestoredNamespace
-	47, // 14: kvgate.v1.NamespaceRestore.replaced_namespaces:type_name -> kvgate.v1.NamespaceSet
+	49, // 14: kvgate.v1.NamespaceRestore.replaced_namespaces:type_name -> kvgate.v1.NamespaceSet
 	15, // 15: kvgate.v1.RestoredNamespace.namespace:type_name -> kvgate.v1.Namespace
 	7,  // 16: kvgate.v1.NamespaceChange.reserve:type_name -> kvgate.v1.NamespaceRestore
 	13, // 17: kvgate.v1.AccessPolicy.tokens:type_name -> kvgate.v1.Token
 	14, // 18: kvgate.v1.AccessPolicy.revoked_certificates:type_name -> kvgate.v1.RevokedCertificate
-	1,  // 19: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
-	48, // 20: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
-	17, // 21: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
-	19, // 22: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
-	18, // 23: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
-	2,  // 24: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
-	49, // 25: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
-	5,  // 26: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
-	27, // 27: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
-	26, // 28: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
-	50, // 29: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
-	50, // 30: kvgate.v1.PeerReport.reported_condition:type_name -> kvgate.v1.NodeCondition
-	18, // 31: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
-	29, // 32: kvgate.v1.ReplicaReport.version_samples:type_name -> kvgate.v1.VersionSample
-	30, // 33: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
-	51, // 34: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
-	28, // 35: kvgate.v1.ReplicaReport.snapshots:type_name -> kvgate.v1.SnapshotProgress
-	2,  // 36: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
-	34, // 37: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
-	18, // 38: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
-	35, // 39: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
-	36, // 40: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
-	33, // 41: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
-	18, // 42: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
-	52, // 43: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
-	2,  // 44: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
-	5,  // 45: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
-	6,  // 46: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
-	12, // 47: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
-	41, // 48: kvgate.v1.ClusterAdminRequest.dismiss_gateways:type_name -> kvgate.v1.DismissGateways
-	9,  // 49: kvgate.v1.ClusterAdminRequest.change_namespaces:type_name -> kvgate.v1.NamespaceChange
-	24, // 50: kvgate.v1.RelayRequest.node_report:type_name -> kvgate.v1.NodeReportRequest
-	32, // 51: kvgate.v1.RelayRequest.shard_admin:type_name -> kvgate.v1.ShardAdminRequest
-	2,  // 52: kvgate.v1.RelayRequest.push_cluster_state:type_name -> kvgate.v1.ClusterState
-	45, // 53: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
-	46, // 54: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
-	44, // 55: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
-	53, // 56: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
-	3,  // 57: kvgate.v1.ClusterStatus.lost_gateways:type_name -> kvgate.v1.KnownGateway
-	5,  // 58: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
-	50, // 59: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	50, // 19: kvgate.v1.Namespace.shard_key:type_name -> kvgate.v1.ShardKey
+	1,  // 20: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
+	51, // 21: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
+	17, // 22: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
+	19, // 23: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
+	18, // 24: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
+	2,  // 25: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
+	52, // 26: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
+	5,  // 27: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
+	27, // 28: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
+	26, // 29: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
+	53, // 30: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
+	53, // 31: kvgate.v1.PeerReport.reported_condition:type_name -> kvgate.v1.NodeCondition
+	18, // 32: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
+	29, // 33: kvgate.v1.ReplicaReport.version_samples:type_name -> kvgate.v1.VersionSample
+	30, // 34: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
+	54, // 35: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
+	28, // 36: kvgate.v1.ReplicaReport.snapshots:type_name -> kvgate.v1.SnapshotProgress
+	31, // 37: kvgate.v1.ShardUsage.largest_shard_key:type_name -> kvgate.v1.ShardKeyUsage
+	31, // 38: kvgate.v1.ShardUsage.busiest_shard_key:type_name -> kvgate.v1.ShardKeyUsage
+	31, // 39: kvgate.v1.OversizedShardKey.usage:type_name -> kvgate.v1.ShardKeyUsage
+	2,  // 40: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
+	36, // 41: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
+	18, // 42: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
+	37, // 43: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
+	38, // 44: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
+	35, // 45: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
+	18, // 46: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
+	55, // 47: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
+	2,  // 48: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
+	5,  // 49: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
+	6,  // 50: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
+	12, // 51: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
+	43, // 52: kvgate.v1.ClusterAdminRequest.dismiss_gateways:type_name -> kvgate.v1.DismissGateways
+	9,  // 53: kvgate.v1.ClusterAdminRequest.change_namespaces:type_name -> kvgate.v1.NamespaceChange
+	24, // 54: kvgate.v1.RelayRequest.node_report:type_name -> kvgate.v1.NodeReportRequest
+	34, // 55: kvgate.v1.RelayRequest.shard_admin:type_name -> kvgate.v1.ShardAdminRequest
+	2,  // 56: kvgate.v1.RelayRequest.push_cluster_state:type_name -> kvgate.v1.ClusterState
+	47, // 57: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
+	48, // 58: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
+	46, // 59: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
+	56, // 60: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
+	3,  // 61: kvgate.v1.ClusterStatus.lost_gateways:type_name -> kvgate.v1.KnownGateway
+	32, // 62: kvgate.v1.ClusterStatus.oversized_shard_keys:type_name -> kvgate.v1.OversizedShardKey
+	5,  // 63: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
+	53, // 64: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_cluster_proto_init() }
@@ -4590,7 +4788,7 @@ func file_internal_wire_cluster_proto_init() {
 		(*NamespaceChange_DiscardRestoreId)(nil),
 		(*NamespaceChange_DropNamespaceId)(nil),
 	}
-	file_internal_wire_cluster_proto_msgTypes[30].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[32].OneofWrappers = []any{
 		(*ShardAdminRequest_ChangeReplicas)(nil),
 		(*ShardAdminRequest_TransferLeadershipTo)(nil),
 		(*ShardAdminRequest_ComputeChecksum)(nil),
@@ -4601,7 +4799,7 @@ func file_internal_wire_cluster_proto_init() {
 		(*ShardAdminRequest_MarkCorrupt)(nil),
 		(*ShardAdminRequest_MinLastVersion)(nil),
 	}
-	file_internal_wire_cluster_proto_msgTypes[37].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[39].OneofWrappers = []any{
 		(*ClusterAdminRequest_DrainNode)(nil),
 		(*ClusterAdminRequest_UndrainNode)(nil),
 		(*ClusterAdminRequest_RemoveNode)(nil),
@@ -4612,7 +4810,7 @@ func file_internal_wire_cluster_proto_init() {
 		(*ClusterAdminRequest_ChangeNamespaces)(nil),
 		(*ClusterAdminRequest_RecordBackupUnixMs)(nil),
 	}
-	file_internal_wire_cluster_proto_msgTypes[38].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[40].OneofWrappers = []any{
 		(*RelayRequest_NodeReport)(nil),
 		(*RelayRequest_ShardAdmin)(nil),
 		(*RelayRequest_PushClusterState)(nil),
@@ -4623,7 +4821,7 @@ func file_internal_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_cluster_proto_rawDesc), len(file_internal_wire_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

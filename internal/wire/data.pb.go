@@ -1176,8 +1176,10 @@ type Request struct {
 	// them were refused. Only the client knows, because it refuses most without sending them and retries others.
 	StartedActionCount uint32 `protobuf:"varint,70,opt,name=started_action_count,json=startedActionCount,proto3" json:"started_action_count,omitempty"`
 	RefusedActionCount uint32 `protobuf:"varint,71,opt,name=refused_action_count,json=refusedActionCount,proto3" json:"refused_action_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set by gateways, exactly if namespace_id has ShardKeyNamespaceBit. It reaches the state machine through the log.
+	ShardKey      *ShardKey `protobuf:"bytes,220,opt,name=shard_key,json=shardKey,proto3" json:"shard_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -1371,6 +1373,67 @@ func (x *Request) GetRefusedActionCount() uint32 {
 	return 0
 }
 
+func (x *Request) GetShardKey() *ShardKey {
+	if x != nil {
+		return x.ShardKey
+	}
+	return nil
+}
+
+// ShardKey selects the field of a partition key that decides its shard; see shard_key.go.
+type ShardKey struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Separator string                 `protobuf:"bytes,1,opt,name=separator,proto3" json:"separator,omitempty"`
+	// Counts from 1.
+	Field         uint32 `protobuf:"varint,2,opt,name=field,proto3" json:"field,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardKey) Reset() {
+	*x = ShardKey{}
+	mi := &file_internal_wire_data_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardKey) ProtoMessage() {}
+
+func (x *ShardKey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_data_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardKey.ProtoReflect.Descriptor instead.
+func (*ShardKey) Descriptor() ([]byte, []int) {
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ShardKey) GetSeparator() string {
+	if x != nil {
+		return x.Separator
+	}
+	return ""
+}
+
+func (x *ShardKey) GetField() uint32 {
+	if x != nil {
+		return x.Field
+	}
+	return 0
+}
+
 // ReadQuery asks a node for the ReadEvidence of its replicas of shard_ids.
 type ReadQuery struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1385,7 +1448,7 @@ type ReadQuery struct {
 
 func (x *ReadQuery) Reset() {
 	*x = ReadQuery{}
-	mi := &file_internal_wire_data_proto_msgTypes[8]
+	mi := &file_internal_wire_data_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1460,7 @@ func (x *ReadQuery) String() string {
 func (*ReadQuery) ProtoMessage() {}
 
 func (x *ReadQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[8]
+	mi := &file_internal_wire_data_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1473,7 @@ func (x *ReadQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadQuery.ProtoReflect.Descriptor instead.
 func (*ReadQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadQuery) GetShardIds() []uint64 {
@@ -1459,7 +1522,7 @@ type ReadEvidence struct {
 
 func (x *ReadEvidence) Reset() {
 	*x = ReadEvidence{}
-	mi := &file_internal_wire_data_proto_msgTypes[9]
+	mi := &file_internal_wire_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1534,7 @@ func (x *ReadEvidence) String() string {
 func (*ReadEvidence) ProtoMessage() {}
 
 func (x *ReadEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[9]
+	mi := &file_internal_wire_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1547,7 @@ func (x *ReadEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEvidence.ProtoReflect.Descriptor instead.
 func (*ReadEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadEvidence) GetReplicaId() uint64 {
@@ -1558,7 +1621,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_data_proto_msgTypes[10]
+	mi := &file_internal_wire_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1633,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[10]
+	mi := &file_internal_wire_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1646,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Response) GetResults() []*Result {
@@ -1659,7 +1722,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_wire_data_proto_msgTypes[11]
+	mi := &file_internal_wire_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1734,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[11]
+	mi := &file_internal_wire_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1747,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Load) GetOutstandingCalls() uint32 {
@@ -1834,7 +1897,7 @@ type ShedReport struct {
 
 func (x *ShedReport) Reset() {
 	*x = ShedReport{}
-	mi := &file_internal_wire_data_proto_msgTypes[12]
+	mi := &file_internal_wire_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1909,7 @@ func (x *ShedReport) String() string {
 func (*ShedReport) ProtoMessage() {}
 
 func (x *ShedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[12]
+	mi := &file_internal_wire_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1922,7 @@ func (x *ShedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShedReport.ProtoReflect.Descriptor instead.
 func (*ShedReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShedReport) GetKeys() []uint64 {
@@ -1894,7 +1957,7 @@ type ConcurrencyReport struct {
 
 func (x *ConcurrencyReport) Reset() {
 	*x = ConcurrencyReport{}
-	mi := &file_internal_wire_data_proto_msgTypes[13]
+	mi := &file_internal_wire_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1906,7 +1969,7 @@ func (x *ConcurrencyReport) String() string {
 func (*ConcurrencyReport) ProtoMessage() {}
 
 func (x *ConcurrencyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[13]
+	mi := &file_internal_wire_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1919,7 +1982,7 @@ func (x *ConcurrencyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcurrencyReport.ProtoReflect.Descriptor instead.
 func (*ConcurrencyReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ConcurrencyReport) GetGatewayId() uint64 {
@@ -1946,7 +2009,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_wire_data_proto_msgTypes[14]
+	mi := &file_internal_wire_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2021,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[14]
+	mi := &file_internal_wire_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2034,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProbeRequest) GetMinGeneration() uint64 {
@@ -1994,7 +2057,7 @@ type ShardLeader struct {
 
 func (x *ShardLeader) Reset() {
 	*x = ShardLeader{}
-	mi := &file_internal_wire_data_proto_msgTypes[15]
+	mi := &file_internal_wire_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2069,7 @@ func (x *ShardLeader) String() string {
 func (*ShardLeader) ProtoMessage() {}
 
 func (x *ShardLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[15]
+	mi := &file_internal_wire_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2082,7 @@ func (x *ShardLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLeader.ProtoReflect.Descriptor instead.
 func (*ShardLeader) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardLeader) GetShardId() uint64 {
@@ -2063,7 +2126,7 @@ type WatchGatewaysRequest struct {
 
 func (x *WatchGatewaysRequest) Reset() {
 	*x = WatchGatewaysRequest{}
-	mi := &file_internal_wire_data_proto_msgTypes[16]
+	mi := &file_internal_wire_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2138,7 @@ func (x *WatchGatewaysRequest) String() string {
 func (*WatchGatewaysRequest) ProtoMessage() {}
 
 func (x *WatchGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[16]
+	mi := &file_internal_wire_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2151,7 @@ func (x *WatchGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*WatchGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchGatewaysRequest) GetKnownDigest() uint64 {
@@ -2140,7 +2203,7 @@ type GatewayList struct {
 
 func (x *GatewayList) Reset() {
 	*x = GatewayList{}
-	mi := &file_internal_wire_data_proto_msgTypes[17]
+	mi := &file_internal_wire_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2215,7 @@ func (x *GatewayList) String() string {
 func (*GatewayList) ProtoMessage() {}
 
 func (x *GatewayList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[17]
+	mi := &file_internal_wire_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2228,7 @@ func (x *GatewayList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayList.ProtoReflect.Descriptor instead.
 func (*GatewayList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GatewayList) GetDigest() uint64 {
@@ -2311,7 +2374,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x06result\x18\x03 \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12?\n" +
 	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\x12\x1f\n" +
 	"\vrecord_name\x18x \x01(\fR\n" +
-	"recordName\"\xba\a\n" +
+	"recordName\"\xed\a\n" +
 	"\aRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
 	"\fnamespace_id\x18\x02 \x01(\rR\vnamespaceId\x12\x1d\n" +
@@ -2342,7 +2405,11 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\n" +
 	"read_query\x182 \x01(\v2\x14.kvgate.v1.ReadQueryR\treadQuery\x120\n" +
 	"\x14started_action_count\x18F \x01(\rR\x12startedActionCount\x120\n" +
-	"\x14refused_action_count\x18G \x01(\rR\x12refusedActionCount\"w\n" +
+	"\x14refused_action_count\x18G \x01(\rR\x12refusedActionCount\x121\n" +
+	"\tshard_key\x18\xdc\x01 \x01(\v2\x13.kvgate.v1.ShardKeyR\bshardKey\">\n" +
+	"\bShardKey\x12\x1c\n" +
+	"\tseparator\x18\x01 \x01(\tR\tseparator\x12\x14\n" +
+	"\x05field\x18\x02 \x01(\rR\x05field\"w\n" +
 	"\tReadQuery\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\x04R\bshardIds\x12*\n" +
 	"\x11touch_hash_counts\x18\x02 \x03(\rR\x0ftouchHashCounts\x12!\n" +
@@ -2511,7 +2578,7 @@ func file_internal_wire_data_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_data_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_wire_data_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_wire_data_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_wire_data_proto_goTypes = []any{
 	(Method)(0),                  // 0: kvgate.v1.Method
 	(Code)(0),                    // 1: kvgate.v1.Code
@@ -2525,16 +2592,17 @@ var file_internal_wire_data_proto_goTypes = []any{
 	(*Item)(nil),                 // 9: kvgate.v1.Item
 	(*RequestOutcome)(nil),       // 10: kvgate.v1.RequestOutcome
 	(*Request)(nil),              // 11: kvgate.v1.Request
-	(*ReadQuery)(nil),            // 12: kvgate.v1.ReadQuery
-	(*ReadEvidence)(nil),         // 13: kvgate.v1.ReadEvidence
-	(*Response)(nil),             // 14: kvgate.v1.Response
-	(*Load)(nil),                 // 15: kvgate.v1.Load
-	(*ShedReport)(nil),           // 16: kvgate.v1.ShedReport
-	(*ConcurrencyReport)(nil),    // 17: kvgate.v1.ConcurrencyReport
-	(*ProbeRequest)(nil),         // 18: kvgate.v1.ProbeRequest
-	(*ShardLeader)(nil),          // 19: kvgate.v1.ShardLeader
-	(*WatchGatewaysRequest)(nil), // 20: kvgate.v1.WatchGatewaysRequest
-	(*GatewayList)(nil),          // 21: kvgate.v1.GatewayList
+	(*ShardKey)(nil),             // 12: kvgate.v1.ShardKey
+	(*ReadQuery)(nil),            // 13: kvgate.v1.ReadQuery
+	(*ReadEvidence)(nil),         // 14: kvgate.v1.ReadEvidence
+	(*Response)(nil),             // 15: kvgate.v1.Response
+	(*Load)(nil),                 // 16: kvgate.v1.Load
+	(*ShedReport)(nil),           // 17: kvgate.v1.ShedReport
+	(*ConcurrencyReport)(nil),    // 18: kvgate.v1.ConcurrencyReport
+	(*ProbeRequest)(nil),         // 19: kvgate.v1.ProbeRequest
+	(*ShardLeader)(nil),          // 20: kvgate.v1.ShardLeader
+	(*WatchGatewaysRequest)(nil), // 21: kvgate.v1.WatchGatewaysRequest
+	(*GatewayList)(nil),          // 22: kvgate.v1.GatewayList
 }
 var file_internal_wire_data_proto_depIdxs = []int32{
 	2,  // 0: kvgate.v1.Operation.type:type_name -> kvgate.v1.OperationType
@@ -2543,7 +2611,7 @@ var file_internal_wire_data_proto_depIdxs = []int32{
 	6,  // 3: kvgate.v1.OperationOptions.hash_range:type_name -> kvgate.v1.HashRange
 	1,  // 4: kvgate.v1.Result.code:type_name -> kvgate.v1.Code
 	8,  // 5: kvgate.v1.Result.detail:type_name -> kvgate.v1.ResultDetail
-	19, // 6: kvgate.v1.ResultDetail.leader:type_name -> kvgate.v1.ShardLeader
+	20, // 6: kvgate.v1.ResultDetail.leader:type_name -> kvgate.v1.ShardLeader
 	9,  // 7: kvgate.v1.ResultDetail.items:type_name -> kvgate.v1.Item
 	7,  // 8: kvgate.v1.ResultDetail.results:type_name -> kvgate.v1.Result
 	10, // 9: kvgate.v1.ResultDetail.outcome:type_name -> kvgate.v1.RequestOutcome
@@ -2551,19 +2619,20 @@ var file_internal_wire_data_proto_depIdxs = []int32{
 	7,  // 11: kvgate.v1.RequestOutcome.result:type_name -> kvgate.v1.Result
 	2,  // 12: kvgate.v1.RequestOutcome.operation_type:type_name -> kvgate.v1.OperationType
 	4,  // 13: kvgate.v1.Request.operations:type_name -> kvgate.v1.Operation
-	17, // 14: kvgate.v1.Request.concurrency_report:type_name -> kvgate.v1.ConcurrencyReport
-	12, // 15: kvgate.v1.Request.read_query:type_name -> kvgate.v1.ReadQuery
-	7,  // 16: kvgate.v1.Response.results:type_name -> kvgate.v1.Result
-	7,  // 17: kvgate.v1.Response.failure:type_name -> kvgate.v1.Result
-	15, // 18: kvgate.v1.Response.load:type_name -> kvgate.v1.Load
-	13, // 19: kvgate.v1.Response.read_evidence:type_name -> kvgate.v1.ReadEvidence
-	16, // 20: kvgate.v1.Load.shed_report:type_name -> kvgate.v1.ShedReport
-	6,  // 21: kvgate.v1.ShardLeader.hash_range:type_name -> kvgate.v1.HashRange
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 14: kvgate.v1.Request.concurrency_report:type_name -> kvgate.v1.ConcurrencyReport
+	13, // 15: kvgate.v1.Request.read_query:type_name -> kvgate.v1.ReadQuery
+	12, // 16: kvgate.v1.Request.shard_key:type_name -> kvgate.v1.ShardKey
+	7,  // 17: kvgate.v1.Response.results:type_name -> kvgate.v1.Result
+	7,  // 18: kvgate.v1.Response.failure:type_name -> kvgate.v1.Result
+	16, // 19: kvgate.v1.Response.load:type_name -> kvgate.v1.Load
+	14, // 20: kvgate.v1.Response.read_evidence:type_name -> kvgate.v1.ReadEvidence
+	17, // 21: kvgate.v1.Load.shed_report:type_name -> kvgate.v1.ShedReport
+	6,  // 22: kvgate.v1.ShardLeader.hash_range:type_name -> kvgate.v1.HashRange
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_data_proto_init() }
@@ -2579,7 +2648,7 @@ func file_internal_wire_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_data_proto_rawDesc), len(file_internal_wire_data_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
