@@ -85,7 +85,7 @@ func (c *Client) executeIndependent(named *action, operations []*wire.Operation,
 // FindShedding returns what the gateways would apply to a new action on partitionKey. It serves kvgate's own
 // protocol adapters, which decide before ExecuteIndependent merges their calls.
 func (c *Client) FindShedding(now time.Time, partitionKey []byte) admission.Shedding {
-	flow := admission.Flow{Tenant: admission.HashTenant(c.core.config.Tenant), Partition: wire.PartitionHash(partitionKey)}
+	flow := admission.Flow{Tenant: admission.HashTenant(c.core.config.Tenant), Partition: wire.HashKey(partitionKey)}
 	return c.core.fleet.shedLevels.Lookup(now, &admission.RequestInfo{Flow: flow})
 }
 

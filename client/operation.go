@@ -82,13 +82,13 @@ func WithRequestID(requestID string) WriteOption {
 // NewRequestID returns a new request ID for one write to partition. It embeds the cluster's time, so it is
 // valid whatever the local clock says.
 func (c *Client) NewRequestID(partition string) string {
-	return string(c.core.fleet.clock.NewRequestID(time.Now(), wire.PartitionHash(viewBytes(partition))))
+	return string(c.core.fleet.clock.NewRequestID(time.Now(), wire.HashKey(viewBytes(partition))))
 }
 
 // NewRequestID is Client.NewRequestID by the local clock. The cluster rejects the ID if that is over 2 hours
 // ahead or 24 hours behind.
 func NewRequestID(partition string) string {
-	return string(wire.NewRequestID(time.Now(), wire.PartitionHash(viewBytes(partition))))
+	return string(wire.NewRequestID(time.Now(), wire.HashKey(viewBytes(partition))))
 }
 
 // viewBytes returns the bytes of text without a copy. They must not be modified.

@@ -41,7 +41,7 @@ func (s *operationState) prepare(clock *wire.ClusterClock, now time.Time, operat
 		return false
 	}
 	if operation.IsWrite() && len(operation.RequestId) == 0 {
-		operation.RequestId = clock.NewRequestID(now, wire.PartitionHash(operation.PartitionKey))
+		operation.RequestId = clock.NewRequestID(now, wire.HashKey(operation.PartitionKey))
 		s.hasGeneratedID = true
 	}
 	return true

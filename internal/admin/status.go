@@ -24,7 +24,8 @@ type Status struct {
 	LostGateways         []LostGateway     `json:"lost_gateways"`
 	Refusals             []Refusal         `json:"refusals"`
 	// ClockConflicts describes the voters that would refuse writes with a TTL after the stop of another node.
-	ClockConflicts []string `json:"clock_conflicts,omitempty"`
+	ClockConflicts     []string            `json:"clock_conflicts,omitempty"`
+	OversizedShardKeys []OversizedShardKey `json:"oversized_shard_keys,omitempty"`
 	// Reporter is the storage node that collected the status. An earlier release leaves it empty.
 	Reporter string `json:"reporter,omitempty"`
 	// MayBeOutdated means that Reporter could not confirm that its cluster state is the current one.
@@ -91,6 +92,7 @@ func NewStatus(status *wire.ClusterStatus) Status {
 		LostGateways:              []LostGateway{},
 		Gateways:                  append([]string{}, status.GatewayAddresses...),
 		ClockConflicts:            status.ClockConflicts,
+		OversizedShardKeys:        convertOversizedShardKeys(status.OversizedShardKeys),
 		Reporter:                  status.ReporterName,
 		MayBeOutdated:             status.MayBeOutdated,
 	}

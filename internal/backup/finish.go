@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // collectShares publishes the worker's share, and returns the shares of all workers in hash order, or nil if one is missing.
@@ -84,7 +86,8 @@ func (c *creation) writeManifest(ctx context.Context, shares []*share) error {
 	if config, err = c.namespaces.restrictConfig(config, c.Namespace); err != nil {
 		return err
 	}
-	if config.DroppedNamespaces != nil {
+	hasShardKey := func(namespace *wire.Namespace) bool { return namespace.ShardKey != nil }
+	if config.DroppedNamespaces != nil || slices.ContainsFunc(config.Namespaces, hasShardKey) {
 		finished.formatVersion = formatVersion
 	}
 	if finished.Config, err = (protojson.MarshalOptions{UseProtoNames: true}).Marshal(config); err != nil {

@@ -62,7 +62,7 @@ func (r *restoration) prepareEntries(entries *wire.BackupEntries, namespaceIDs m
 	deleteEntries(entries, func(stored entry) bool { return namespaceIDs[getNamespaceID(stored)] == 0 })
 	prepared := make([]routedEntry, 0, len(entries.Rows)+len(entries.Records))
 	for _, row := range entries.Rows {
-		hash := wire.PartitionHash(row.PartitionKey)
+		hash := row.RoutingHash()
 		row.NamespaceId = namespaceIDs[getNamespaceID(row)] | row.NamespaceId&wire.ListNamespaceBit
 		prepared = append(prepared, routedEntry{hash, hash, row})
 	}

@@ -37,7 +37,7 @@ func (f *namespaceFilter) deleteExcluded(entries *wire.BackupEntries) (deletedCo
 		if f.Included.Contains(id) {
 			return false
 		}
-		if id < f.NextID && !f.Known.Contains(id) {
+		if id&^wire.ShardKeyNamespaceBit < f.NextID && !f.Known.Contains(id) {
 			lostCount++
 		}
 		return true

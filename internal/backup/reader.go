@@ -228,7 +228,7 @@ func deleteEntries(entries *wire.BackupEntries, isDeleted func(entry) bool) int 
 func checkPartitions(entries *wire.BackupEntries, listed *part) error {
 	hashRange := listed.getHashRange()
 	for _, row := range entries.Rows {
-		if !hashRange.Contains(wire.PartitionHash(row.PartitionKey)) {
+		if !hashRange.Contains(row.RoutingHash()) {
 			return fmt.Errorf("namespace_id=%d, partition_key=%.100q does not belong to the part", row.NamespaceId, row.PartitionKey)
 		}
 	}

@@ -77,8 +77,8 @@ func findLastPartition(rows []*wire.BackupRow) (start int, hash uint64) {
 	if len(rows) == 0 {
 		return 0, 0
 	}
-	start, hash = len(rows)-1, wire.PartitionHash(rows[len(rows)-1].PartitionKey)
-	for start > 0 && wire.PartitionHash(rows[start-1].PartitionKey) == hash {
+	start, hash = len(rows)-1, rows[len(rows)-1].RoutingHash()
+	for start > 0 && rows[start-1].RoutingHash() == hash {
 		start--
 	}
 	return start, hash

@@ -79,7 +79,9 @@ func newConfigApplyCommand() *cobra.Command {
 		Long: "Replace the configuration with a YAML file (- for stdin), and wait until every gateway uses it.\n" +
 			"An invalid file changes nothing. Only namespaces is required:\n\n" +
 			"  revision: 1                  # apply only on top of this revision\n" +
-			"  namespaces: [default, chat]\n" +
+			"  namespaces:\n" +
+			"    - default\n" +
+			"    - {name: chat, shard_key: {separator: \":\", field: 2}}   # settings:42 and chat:42 share a shard\n" +
 			"  tenants:\n" +
 			"    search: {weight: 4, max_calls_per_second: 50000, max_outstanding_calls: 2000}   # limits per gateway\n" +
 			"  connections: {max_age: 60s, http_max_age: 20s, http_max_requests: 10000}",

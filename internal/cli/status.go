@@ -161,6 +161,9 @@ func formatStatus(status admin.Status) string {
 	for _, conflict := range status.ClockConflicts[:min(len(status.ClockConflicts), maxPrintedProblemCount)] {
 		fmt.Fprintf(&text, "\nClocks disagree: %s", conflict)
 	}
+	for _, key := range status.OversizedShardKeys[:min(len(status.OversizedShardKeys), maxPrintedProblemCount)] {
+		fmt.Fprintf(&text, "\n%s", key.Describe())
+	}
 	formatConditions(&text, status.Nodes)
 	formatLostGateways(&text, status.LostGateways)
 	formatSharedZones(&text, status.SharedZoneShards)

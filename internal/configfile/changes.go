@@ -47,7 +47,11 @@ func describeEntries(config *wire.ClusterConfig) map[string]string {
 		describeSetting("max_count", limits.GetMaxCount()),
 	)
 	for _, namespace := range config.Namespaces {
-		entries["namespace "+namespace.Name] = ""
+		settings := ""
+		if namespace.ShardKey != nil {
+			settings = describeSettings("shard_key: " + namespace.ShardKey.Format())
+		}
+		entries["namespace "+namespace.Name] = settings
 	}
 	for _, tenant := range config.Tenants {
 		entries["tenant "+tenant.Name] = describeSettings(

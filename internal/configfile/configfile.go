@@ -24,7 +24,7 @@ import (
 // no traffic or no limit.
 type document struct {
 	Revision    *uint64           `yaml:"revision,omitempty"`
-	Namespaces  []string          `yaml:"namespaces"`
+	Namespaces  []namespace       `yaml:"namespaces"`
 	Tenants     map[string]tenant `yaml:"tenants,omitempty"`
 	Connections connections       `yaml:"connections,omitempty"`
 	Shards      shards            `yaml:"shards,omitempty"`
@@ -93,8 +93,8 @@ func (f *File) addLine(err error) error {
 
 func (d *document) buildConfig() (config *wire.ClusterConfig, err error) {
 	config = &wire.ClusterConfig{Revision: readPositive(&err, d.Revision, "revision")}
-	for _, name := range d.Namespaces {
-		config.Namespaces = append(config.Namespaces, &wire.Namespace{Name: name})
+	for _, entry := range d.Namespaces {
+		config.Namespaces = append(config.Namespaces, entry.buildNamespace())
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.Tenants)) {
 		entry := d.Tenants[name]
@@ -173,8 +173,8 @@ func Format(config *wire.ClusterConfig) ([]byte, error) {
 			HTTPMaxRequests: omitZero(caps.GetHttpMaxRequests()),
 		},
 	}
-	for _, namespace := range config.Namespaces {
-		formatted.Namespaces = append(formatted.Namespaces, namespace.Name)
+	for _, entry := range config.Namespaces {
+		formatted.Namespaces = append(formatted.Namespaces, formatNamespace(entry))
 	}
 	for _, entry := range config.Tenants {
 		formatted.Tenants[entry.Name] = tenant{omitZero(entry.Weight), omitZero(entry.MaxCallsPerSecond), omitZero(entry.MaxOutstandingCalls)}

@@ -157,6 +157,9 @@ func (s *Service) applyAction(ctx context.Context, state *wire.ClusterState, req
 	case *wire.ClusterAdminRequest_UndrainNode:
 		return setNodeState(s.collectView(ctx, state), action.UndrainNode, wire.NodeState_NODE_STATE_ACTIVE)
 	case *wire.ClusterAdminRequest_ApplyConfig:
+		if err := s.checkNewShardKeys(ctx, state, action.ApplyConfig); err != nil {
+			return err
+		}
 		return reviseConfig(state, action.ApplyConfig, request.ExpectedRevision)
 	case *wire.ClusterAdminRequest_ChangeAccess:
 		return s.reviseAccess(ctx, state, action.ChangeAccess)

@@ -140,6 +140,7 @@ func summarizeStatus(view *clusterView) *wire.ClusterStatus {
 		})
 	}
 	status.Refusals, status.ClockConflicts = listRefusals(view), listClockConflicts(view)
+	status.OversizedShardKeys = listOversizedShardKeys(view)
 	status.Nodes = slices.DeleteFunc(status.Nodes, func(node *wire.NodeStatus) bool {
 		return isOutOfUse(node) && node.ReplicaCount == 0 && !isAwaited[node.Node.Id]
 	})

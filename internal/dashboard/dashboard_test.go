@@ -117,7 +117,7 @@ func TestSnapshotOfTheTargetFleet(t *testing.T) {
 
 		hottest := s.Partitions[0]
 		requireNear(t, "calls_per_second of the hottest partition", hottest.CallsPerSecond, 599*3000/7.0)
-		if !strings.HasSuffix(hottest.Key, `</script>\u202e\xff"`) || hottest.ShardID != wire.PartitionHash([]byte(markupKey))>>52+1 {
+		if !strings.HasSuffix(hottest.Key, `</script>\u202e\xff"`) || hottest.ShardID != wire.HashKey([]byte(markupKey))>>52+1 {
 			t.Errorf("the hottest partition is %+v", hottest)
 		}
 		// The status is from 42 s after the failure.

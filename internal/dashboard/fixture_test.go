@@ -106,7 +106,7 @@ func buildReport(index, second, sampleCount int) *wire.Telemetry {
 		if sampleIndex%7 == 0 {
 			key = []byte(markupKey)
 		}
-		report.PartitionSamples = append(report.PartitionSamples, &wire.PartitionSample{Namespace: "chat", KeyPrefix: key, Hash: wire.PartitionHash(key)})
+		report.PartitionSamples = append(report.PartitionSamples, &wire.PartitionSample{Namespace: "chat", KeyPrefix: key, Hash: wire.HashKey(key)})
 	}
 	return report
 }

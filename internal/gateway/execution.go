@@ -116,9 +116,9 @@ func (e *execution) prepareTaskLocked(now time.Time, index int, operation *wire.
 		e.prepareLookupLocked(now, index)
 		return
 	}
-	task.hash = operation.RoutingHash()
+	task.hash = operation.RoutingHash(e.request.ShardKey)
 	if len(operation.RequestId) == 0 && operation.IsWrite() {
-		operation.RequestId = e.gateway.clock.NewRequestID(now, task.hash)
+		operation.RequestId = e.gateway.clock.NewRequestID(now, wire.HashKey(operation.PartitionKey))
 	}
 }
 

@@ -283,7 +283,7 @@ func (c *fakeCluster) executeOperationLocked(nodeID uint64, operation *wire.Oper
 			return result
 		}
 	}
-	if leader := c.leaders[findShard(operation.RoutingHash())]; leader.NodeId == 0 {
+	if leader := c.leaders[findShard(operation.RoutingHash(nil))]; leader.NodeId == 0 {
 		return &wire.Result{Code: wire.CodeNotLeader}
 	} else if leader.NodeId != nodeID {
 		return &wire.Result{Code: wire.CodeNotLeader, Detail: &wire.ResultDetail{Leader: leader}}
@@ -304,7 +304,7 @@ func (c *fakeCluster) applyLocked(operation *wire.Operation) *wire.Result {
 		outcome := &wire.RequestOutcome{}
 		for recordKey, result := range c.records {
 			partition, requestID, _ := bytes.Cut([]byte(recordKey), []byte("/"))
-			if bytes.Equal(requestID, operation.RequestId) && operation.Options.HashRange.Contains(wire.PartitionHash(partition)) {
+			if bytes.Equal(requestID, operation.RequestId) && operation.Options.HashRange.Contains(wire.HashKey(partition)) {
 				outcome = &wire.RequestOutcome{Applied: true, Final: true, Result: result}
 			}
 		}
@@ -329,7 +329,7 @@ func findShard(hash uint64) uint64 {
 // findPartition returns a partition key of the shard.
 func findPartition(shardID uint64) []byte {
 	for index := 0; ; index++ {
-		if key := fmt.Appendf(nil, "user-%d", index); findShard(wire.PartitionHash(key)) == shardID {
+		if key := fmt.Appendf(nil, "user-%d", index); findShard(wire.HashKey(key)) == shardID {
 			return key
 		}
 	}

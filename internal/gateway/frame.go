@@ -82,6 +82,7 @@ func (e *execution) newStorageRequest(now time.Time, clusterID uint64) *wire.Req
 		ClusterId:    clusterID,
 		CredentialId: e.request.CredentialId,
 		NamespaceId:  e.namespaceID,
+		ShardKey:     e.request.ShardKey,
 		Tenant:       e.request.Tenant,
 		TraceParent:  e.span.TraceParent(),
 	}

@@ -21,7 +21,9 @@ func (e *execution) prepareLookupLocked(now time.Time, index int) {
 	g := e.gateway
 	requestID := e.tasks[index].operation.RequestId
 	// No partition has the metadata shard's hash, so an ID that claims it is searched like any other.
-	if info := wire.ParseRequestID(requestID); info.Kind == wire.RequestIDNative && info.Hash != wire.MetadataHash {
+	// So is any ID under a shard key, which its generator did not know.
+	info := wire.ParseRequestID(requestID)
+	if info.Kind == wire.RequestIDNative && info.Hash != wire.MetadataHash && e.request.ShardKey == nil {
 		e.tasks[index] = newLookupTask(requestID, info.Hash, info.Hash)
 		return
 	}

@@ -21,7 +21,7 @@ func newPutWithID(shardID uint64, requestID string) *wire.Operation {
 
 func TestNativeLookupAsksOneShard(t *testing.T) {
 	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
-		requestID := string(wire.NewRequestID(time.Now(), wire.PartitionHash(findPartition(2))))
+		requestID := string(wire.NewRequestID(time.Now(), wire.HashKey(findPartition(2))))
 		c.callGateway(newPutWithID(2, requestID))
 		response := c.callGateway(newLookup(requestID))
 		if !response.Results[0].GetDetail().GetOutcome().GetApplied() || len(c.getFrames(1))+len(c.getFrames(3)) > 0 {
@@ -33,7 +33,7 @@ func TestNativeLookupAsksOneShard(t *testing.T) {
 func TestLookupNeverReachesMetadataShard(t *testing.T) {
 	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
 		c.setIntercept(func(_ uint64, operation *wire.Operation) *wire.Result {
-			if operation.RoutingHash() == wire.MetadataHash {
+			if operation.RoutingHash(nil) == wire.MetadataHash {
 				t.Errorf("forwarded %v", operation)
 			}
 			return nil

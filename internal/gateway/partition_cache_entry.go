@@ -130,7 +130,8 @@ func (e *execution) startSnapshotLoad(now time.Time, plan *readPlan, partition *
 		!partition.loadAt.CompareAndSwap(loadAt, int64(plan.age+snapshotTimeout)) {
 		return
 	}
-	snapshot := &partitionCacheEntry{partition: partition, shardID: route.ShardID, touchHashes: []uint64{wire.HashTouchedPartition(partition.id.hash)}}
+	touchHashes := []uint64{wire.HashTouchedPartition(partition.key)}
+	snapshot := &partitionCacheEntry{partition: partition, shardID: route.ShardID, touchHashes: touchHashes}
 	request := e.newStorageRequest(now, view.clusterID)
 	request.SetTimeout(snapshotTimeout)
 	request.ReservedResponseBytes = maxSnapshotBytes

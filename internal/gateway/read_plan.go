@@ -185,7 +185,7 @@ func (p *readPlan) addEveryReplica(e *execution, group *readGroup, includesLeade
 	}
 	group.kind = readKindFollower
 	for _, index := range group.taskIndexes {
-		group.touchHashes = wire.AppendReadHashes(group.touchHashes, e.tasks[index].hash, e.tasks[index].operation)
+		group.touchHashes = wire.AppendReadHashes(group.touchHashes, e.tasks[index].operation)
 	}
 	slices.Sort(group.touchHashes)
 	group.touchHashes = slices.Compact(group.touchHashes)

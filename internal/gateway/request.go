@@ -104,7 +104,7 @@ func (g *Gateway) startRequest(request *wire.Request, receivedAt, deadline time.
 }
 
 // admit returns the response of a request that fails as a whole, or unknownNamespaceResponse. Otherwise it
-// sets e.info and e.namespaceID.
+// sets e.info, e.namespaceID and the request's shard key.
 func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Response {
 	request := e.request
 	callCount := 0
@@ -134,12 +134,14 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 		response.Load.UnavailableRatio = 1
 		return response
 	}
-	namespaceID, found := members.settings.namespaceIDs[request.Namespace]
+	namespace, found := members.settings.namespaces[request.Namespace]
 	if !found {
 		return unknownNamespaceResponse
 	}
-	e.namespaceID, e.info = namespaceID, view.newRequestInfo(request)
-	shedding, timeout := g.computeShedLevels(now, view, &e.info, request.Operations), e.deadline.Sub(now)
+	e.namespaceID = namespace.Id
+	request.ShardKey = namespace.ShardKey
+	e.info = view.newRequestInfo(request)
+	shedding, timeout := g.computeShedLevels(now, view, &e.info, request), e.deadline.Sub(now)
 	g.levels.RecordShedding(now, e.info.Flow, shedding.applied)
 	if cause, refusal := g.findRefusal(now, &e.info, shedding, timeout); refusal != nil {
 		e.countRefusals(cause, callCount)

@@ -8,9 +8,9 @@ import (
 // settings is the parsed form of one wire.ClusterConfig. It is immutable. A request reads one
 // revision through the view, and never waits for the next one to be parsed.
 type settings struct {
-	config       *wire.ClusterConfig
-	revision     uint64
-	namespaceIDs map[string]uint32
+	config     *wire.ClusterConfig
+	revision   uint64
+	namespaces map[string]*wire.Namespace
 	// tenantWeights has every configured tenant.
 	tenantWeights map[string]uint32
 	connections   *wire.ConnectionCaps
@@ -38,14 +38,14 @@ func (g *Gateway) applyConfig(state *wire.ClusterState) {
 // and config to Config.OnConfig.
 func (g *Gateway) parseSettings(config *wire.ClusterConfig) settings {
 	parsed := settings{
-		config:       config,
-		revision:     config.GetRevision(),
-		namespaceIDs: make(map[string]uint32, len(config.GetNamespaces())),
-		connections:  config.GetConnections(),
-		origins:      newOriginTable(config.GetAccess().GetTokens()),
+		config:      config,
+		revision:    config.GetRevision(),
+		namespaces:  make(map[string]*wire.Namespace, len(config.GetNamespaces())),
+		connections: config.GetConnections(),
+		origins:     newOriginTable(config.GetAccess().GetTokens()),
 	}
 	for _, namespace := range config.GetNamespaces() {
-		parsed.namespaceIDs[namespace.Name] = namespace.Id
+		parsed.namespaces[namespace.Name] = namespace
 	}
 	weights := make(map[string]uint32, len(config.GetTenants()))
 	quotas := make(map[string]quota.Quota, len(config.GetTenants()))

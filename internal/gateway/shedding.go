@@ -74,10 +74,10 @@ type verdict struct {
 }
 
 // computeShedLevels combines the levels of the gateway and of the storage nodes. A named action can reach any leader
-// later, so all of them count. For a standalone request, only those that lead the shards of operations do. A node
+// later, so all of them count. For a standalone request, only those that lead the shards of its operations do. A node
 // without a leadership was often evicted, and its delay describes that fault. It counts only for its compaction debt,
 // which it reports when a quorum may need it.
-func (g *Gateway) computeShedLevels(now time.Time, view *view, info *admission.RequestInfo, operations []*wire.Operation) verdict {
+func (g *Gateway) computeShedLevels(now time.Time, view *view, info *admission.RequestInfo, request *wire.Request) verdict {
 	own := g.admission.GetReport().Lookup(now, &info.Flow)
 	result := verdict{own, own, own, 0}
 	if now.Sub(g.startedAt) >= time.Duration(g.storageSheddingUntil.Load()) {
@@ -99,8 +99,9 @@ func (g *Gateway) computeShedLevels(now time.Time, view *view, info *admission.R
 		return verdict{own, own.Max(highest), own.Max(highest), highest.Level}
 	}
 	previousNode := noNode
-	for _, operation := range operations {
-		if nodeIndex := view.findNode(view.table.FindRoute(operation.RoutingHash()).LeaderNodeID); nodeIndex != noNode && nodeIndex != previousNode {
+	for _, operation := range request.Operations {
+		route := view.table.FindRoute(operation.RoutingHash(request.ShardKey))
+		if nodeIndex := view.findNode(route.LeaderNodeID); nodeIndex != noNode && nodeIndex != previousNode {
 			result.applied, previousNode = result.applied.Max(view.nodes[nodeIndex].report.Load().Lookup(now, &info.Flow)), nodeIndex
 		}
 	}
@@ -155,7 +156,7 @@ func (e *execution) describeAction(request *wire.Request) {
 func (e *execution) buildLoad(now time.Time) *wire.Load {
 	g := e.gateway
 	view := g.view.Load()
-	shedding := g.computeShedLevels(now, view, &e.info, e.request.Operations)
+	shedding := g.computeShedLevels(now, view, &e.info, e.request)
 	g.levels.RecordShedding(now, e.info.Flow, shedding.applied)
 	return e.addShedding(g.getLoad(now), view, shedding)
 }

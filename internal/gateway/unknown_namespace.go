@@ -100,7 +100,7 @@ func (g *Gateway) checkClusterState() stateCheck {
 			responses <- response
 		}()
 	}
-	namespaces, responseCount := slices.Collect(maps.Keys(current.settings.namespaceIDs)), 0
+	namespaces, responseCount := slices.Collect(maps.Keys(current.settings.namespaces)), 0
 	revision := current.settings.revision
 	for range nodeIndexes {
 		response := <-responses

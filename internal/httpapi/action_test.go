@@ -15,7 +15,7 @@ func TestActionHeaderCarriesTheAdmission(t *testing.T) {
 	})
 	header := f.sendRequest(testGetLine, "", "Kvgate-Action-Id: a", "Kvgate-Priority: -2").header.Get(headerAction)
 	expected := &wire.Request{
-		ActionId: f.takeOnlyRequest().ActionId, Priority: -2, ActionInProgress: true, ActionOrigin: 77, ActionPartition: wire.PartitionHash([]byte("p")), ShedLevel: 1.5,
+		ActionId: f.takeOnlyRequest().ActionId, Priority: -2, ActionInProgress: true, ActionOrigin: 77, ActionPartition: wire.HashKey([]byte("p")), ShedLevel: 1.5,
 	}
 	later := f.sendRequest("GET /v1/kv/n/other/s", "", "Kvgate-Action: "+header, "Kvgate-Action-Id: b", "Kvgate-Action-In-Progress: false", lightHeader)
 	var actual wire.Request

@@ -204,10 +204,11 @@ func (b *Batch) getRow(key []byte) (layout.Row, error) {
 	return stored, nil
 }
 
-func (b *Batch) applyRead(namespaceID uint32, operation *wire.Operation, budget *responseBudget) (*wire.Result, error) {
-	call := ReadCall{Shard: b.shard, Hash: operation.RoutingHash(), Operation: operation, TTLStartMs: b.ttlStartMs, Result: &wire.Result{}}
+func (b *Batch) applyRead(source namespace, operation *wire.Operation, budget *responseBudget) (*wire.Result, error) {
+	hash := operation.RoutingHash(source.shardKey)
+	call := ReadCall{Shard: b.shard, Hash: hash, Operation: operation, TTLStartMs: b.ttlStartMs, Result: &wire.Result{}}
 	b.view.arena.expectedValueCount = 0
-	return call.Result, b.view.executeRead(namespaceID, readStep{call: &call, state: b.state, cacheEpoch: cache.NoFill, batch: b}, budget)
+	return call.Result, b.view.executeRead(source.id, readStep{call: &call, state: b.state, cacheEpoch: cache.NoFill, batch: b}, budget)
 }
 
 // Commit makes the batch visible and then publishes its state. It is durable after the next

@@ -33,6 +33,8 @@ type reporter interface {
 	Cleanup(func())
 }
 
+var testNamespace = namespace{id: testNamespaceID}
+
 func requireNoError(t reporter, err error) {
 	t.Helper()
 	if err != nil {
@@ -69,12 +71,14 @@ type fixture struct {
 	store  *Store
 	shard  *Shard
 	timeMs uint64
+	// namespace is that of every request.
+	namespace namespace
 }
 
 // newEmptyFixture returns a fixture without a shard.
 func newEmptyFixture(t reporter) *fixture {
 	fs := vfs.NewCrashableMem()
-	return &fixture{t: t, fs: fs, store: openStore(t, Options{FS: fs}), timeMs: startTimeMs}
+	return &fixture{t: t, fs: fs, store: openStore(t, Options{FS: fs}), timeMs: startTimeMs, namespace: testNamespace}
 }
 
 func newFixture(t reporter) *fixture {
@@ -100,7 +104,8 @@ func (f fixture) crash() *fixture {
 }
 
 func (f *fixture) newCommand(operations ...*wire.Operation) *wire.Command {
-	return &wire.Command{TimeMs: f.timeMs, Requests: []*wire.Request{{NamespaceId: testNamespaceID, Operations: operations}}}
+	request := &wire.Request{NamespaceId: f.namespace.id, ShardKey: f.namespace.shardKey, Operations: operations}
+	return &wire.Command{TimeMs: f.timeMs, Requests: []*wire.Request{request}}
 }
 
 func (f *fixture) commitCommand(command *wire.Command) ([][]*wire.Result, error) {
@@ -127,7 +132,8 @@ func (f *fixture) advanceTime(duration time.Duration) {
 func (f *fixture) newCalls(operations ...*wire.Operation) []ReadCall {
 	calls := make([]ReadCall, len(operations))
 	for index, operation := range operations {
-		calls[index] = ReadCall{Shard: f.shard, Hash: operation.RoutingHash(), Operation: operation, NowMs: f.timeMs, Result: &wire.Result{}}
+		hash := operation.RoutingHash(f.namespace.shardKey)
+		calls[index] = ReadCall{Shard: f.shard, Hash: hash, Operation: operation, NowMs: f.timeMs, Result: &wire.Result{}}
 	}
 	return calls
 }
@@ -135,7 +141,7 @@ func (f *fixture) newCalls(operations ...*wire.Operation) []ReadCall {
 func (f *fixture) read(operation *wire.Operation) *wire.Result {
 	f.t.Helper()
 	calls := f.newCalls(operation)
-	requireNoError(f.t, f.store.Read(nil, testNamespaceID, calls, wire.MaxResponseBytes))
+	requireNoError(f.t, f.store.Read(nil, f.namespace.id, calls, wire.MaxResponseBytes))
 	if calls[0].NeedsLog {
 		f.t.Fatalf("read of %v needs the log, expected a result", operation)
 	}
@@ -234,7 +240,7 @@ func newSearch(id string, hashRange *wire.HashRange) *wire.Operation {
 }
 
 func newNativeID(timeMs uint64, partitionKey string) string {
-	return string(wire.NewRequestID(time.UnixMilli(int64(timeMs)), wire.PartitionHash([]byte(partitionKey))))
+	return string(wire.NewRequestID(time.UnixMilli(int64(timeMs)), wire.HashKey([]byte(partitionKey))))
 }
 
 func newTimedID(timeMs uint64, serial int) string {

@@ -107,7 +107,7 @@ func TestUndoneDeletionOfHeaderHidesNoField(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 	// The scan of HLEN passes the stored rows, whose own expiry time has come, while their header is deleted.
 	batch := f.shard.NewBatch()
-	batch.getBatchRows().setRow(newPartition(testNamespaceID, []byte("k")).encodeAuxiliaryKey(nil, auxiliaryHashHeader), layout.Row{})
+	batch.getBatchRows().setRow(testNamespace.locatePartition([]byte("k")).encodeAuxiliaryKey(nil, auxiliaryHashHeader), layout.Row{})
 	_, err := batch.Apply(f.shard.State().AppliedIndex+1, 1, f.newCommand(newProgram(0, "hlen k")), true)
 	requireNoError(t, err)
 	requireReplies(t, f.read(newProgram(0, "hlen k")), fmt.Sprint(":", 2*minDeadRangeSteps))

@@ -58,7 +58,7 @@ func TestKeyListingThatSpendsItsBudgetEndsAtCheckpoint(t *testing.T) {
 		}
 		expectedCount := 0
 		for index := range 200 {
-			if hash := wire.PartitionHash(fmt.Append(nil, "live", index)); start <= hash && hash < position {
+			if hash := wire.HashKey(fmt.Append(nil, "live", index)); start <= hash && hash < position {
 				expectedCount++
 			}
 		}

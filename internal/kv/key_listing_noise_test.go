@@ -65,7 +65,7 @@ func TestDistanceToPauseAmongTombstonesIsGeometric(t *testing.T) {
 	f := newUnflushedFixture(t)
 	f.apply(generateRowWrites(wire.OpPut, 1+tombstoneCount)...)
 	f.apply(generateRowWrites(wire.OpDelete, 1+tombstoneCount)[1:]...)
-	segments, target := f.openKeyListing(t).cursor, newPartition(testNamespaceID, []byte("p"))
+	segments, target := f.openKeyListing(t).cursor, testNamespace.locatePartition([]byte("p"))
 	encodeRowKey := func(index int) []byte { return target.appendRowKey(nil, []byte(formatSortKey(index))) }
 	for name, startCount := range map[string]func(){
 		"a seek":     func() { segments.startSegment(encodeRowKey(1), nil, false) },

@@ -18,7 +18,7 @@ func (f *fixture) listKeys(limit uint32, selectShard func(hash uint64) *fixture)
 	for position := make([]byte, wire.ListingHashBytes); position != nil; {
 		operation, owner := wire.NewKeyListing(position, limit), f
 		if selectShard != nil {
-			owner = selectShard(operation.RoutingHash())
+			owner = selectShard(operation.RoutingHash(nil))
 		}
 		result := owner.read(operation)
 		requireCode(f.t, result, wire.CodeOK)
@@ -123,7 +123,7 @@ func TestKeyListingDoesNotDependOnFewForeignRows(t *testing.T) {
 		f.apply(newProgram(0, "set a v"), newProgram(0, "set b v"), newProgram(0, "rpush c v"))
 	}
 	for index := range 6 {
-		hash := wire.PartitionHash(fmt.Append(nil, "foreign", index))
+		hash := wire.HashKey(fmt.Append(nil, "foreign", index))
 		for _, start := range []uint64{0, hash, hash + 1} {
 			for limit := range uint32(4) {
 				operation := wire.NewKeyListing(encodeListingHash(start), limit)

@@ -52,7 +52,7 @@ func TestConversionKeepsEveryOutcomeAndNoKey(t *testing.T) {
 		requireNoError(t, err)
 		shards := []*fixture{parent, parent.splitInMiddle()}
 		findShard := func(operation *wire.Operation) *fixture {
-			return shards[operation.RoutingHash()>>63]
+			return shards[operation.RoutingHash(nil)>>63]
 		}
 		for _, isComplete := range []bool{false, true} {
 			recordCount := 0

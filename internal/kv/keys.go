@@ -116,7 +116,22 @@ func encodeTombstoneKey(tombstone *wire.Tombstone) []byte {
 	return binary.BigEndian.AppendUint64(key, tombstone.ReplicaId)
 }
 
-// A partition identifies the rows and request records of one partition key.
+// A namespace has what locates the partitions of a request.
+type namespace struct {
+	id       uint32
+	shardKey *wire.ShardKey
+}
+
+func (n namespace) locatePartition(key []byte) partition {
+	return partition{hash: n.shardKey.HashPartition(key), namespaceID: n.id, key: key}
+}
+
+// locateLegacyPartition needs no shard key, because a namespace that has one is later than the last legacy record.
+func locateLegacyPartition(namespaceID uint32, key []byte) partition {
+	return namespace{id: namespaceID}.locatePartition(key)
+}
+
+// A partition identifies the rows and request records of one partition key. Its hash alone does not.
 type partition struct {
 	hash        uint64
 	namespaceID uint32

@@ -233,7 +233,7 @@ func (g *logGenerator) drawRead() *wire.Operation {
 
 // drawNativeID is wire.NewRequestID with the generator's random bytes.
 func (g *logGenerator) drawNativeID(partitionKey []byte) string {
-	raw := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, g.timeMs)[2:], wire.PartitionHash(partitionKey))
+	raw := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, g.timeMs)[2:], wire.HashKey(partitionKey))
 	return "kv1_" + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(append(raw, 0, 0), g.Uint64()))
 }
 

@@ -61,7 +61,7 @@ func checkExpiry(id requestID, watermarkMs uint64) *wire.Result {
 
 // searchOutcome is a lookup in all partitions of searchRange.
 func (r recordReader) searchOutcome(id requestID, namespaceID uint32, searchRange *wire.HashRange) (*wire.Result, error) {
-	if id.Kind == wire.RequestIDNative {
+	if id.Kind == wire.RequestIDNative && !wire.HasShardKey(namespaceID) {
 		if !searchRange.Contains(id.Hash) {
 			return newOutcomeResult(id, nil), nil
 		}
@@ -136,8 +136,8 @@ func (r recordReader) findLegacyPartitions(id requestID, namespaceID uint32, sea
 	search := recordSearch{id: id, namespaceID: namespaceID, first: first, last: searchRange.Last}
 	err = search.run(r.view, func(_ []byte, decoded dataKey) bool {
 		isKnown := slices.ContainsFunc(matches, func(match partition) bool { return bytes.Equal(match.key, decoded.suffix) })
-		if !isKnown && searchRange.Contains(wire.PartitionHash(decoded.suffix)) {
-			matches = append(matches, newPartition(namespaceID, bytes.Clone(decoded.suffix)))
+		if !isKnown && searchRange.Contains(wire.HashKey(decoded.suffix)) {
+			matches = append(matches, locateLegacyPartition(namespaceID, bytes.Clone(decoded.suffix)))
 		}
 		return len(matches) < 2
 	})

@@ -75,7 +75,7 @@ func (m *model) purgeRecords(partitionPrefix modelKey) {
 func (m *model) execute(namespaceID uint32, operation *wire.Operation) *wire.Result {
 	key := modelKey{namespaceID, string(operation.PartitionKey), string(operation.SortKey)}
 	switch {
-	case !m.hashRange.Contains(operation.RoutingHash()):
+	case !m.hashRange.Contains(operation.RoutingHash(nil)):
 		return &wire.Result{Code: wire.CodeNotLeader}
 	case len(operation.RequestId) > 0:
 		return m.executeWithRequestID(key, operation)

@@ -19,7 +19,7 @@ func (f *fixture) readAll(operations ...*wire.Operation) []ReadCall {
 }
 
 func (f *fixture) isPartitionCached(partitionKey string) bool {
-	target := partition{hash: wire.PartitionHash([]byte(partitionKey)), namespaceID: testNamespaceID, key: []byte(partitionKey)}
+	target := partition{hash: wire.HashKey([]byte(partitionKey)), namespaceID: testNamespaceID, key: []byte(partitionKey)}
 	_, _, found := f.shard.cache.GetRow(target.encodeRowKey([]byte("never read")), &cache.Buffers{})
 	return found
 }

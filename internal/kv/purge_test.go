@@ -31,6 +31,7 @@ func (f *fixture) migrateAllRecords() *fixture {
 func (f *fixture) newRestoredFixture(entries *wire.BackupEntries) *fixture {
 	restored := newFixture(f.t)
 	restored.timeMs = f.timeMs
+	restored.namespace = f.namespace
 	restored.setEntryVersion(wire.MaxEntryVersion).loadBackup(entries)
 	return restored
 }

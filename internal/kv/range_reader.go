@@ -163,6 +163,7 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 
 func fillBackupRow(row *wire.BackupRow, key dataKey, stored layout.Row) {
 	row.NamespaceId, row.PartitionKey, row.SortKey = key.namespaceID, key.name, key.suffix
+	row.SetHash(key.position)
 	row.Value, row.Version, row.ExpiresAtMs, row.IsHashExpiry = stored.Value, stored.Version, stored.ExpiresAtMs, stored.IsHashExpiry
 }
 

@@ -12,7 +12,7 @@ import (
 // readBackupRecord returns the entry of the record at key, or nil if hashRange needs none.
 func (r recordReader) readBackupRecord(key []byte, decoded dataKey, value []byte, hashRange *wire.HashRange) (*wire.BackupRecord, error) {
 	isKeyedShard, isLegacy := wire.RuleKeyedRecords.IsActive(r.state.EntryVersion), !decoded.segment.isKeyed()
-	if isLegacy && (decoded.isSharedResult() || !hashRange.Contains(wire.PartitionHash(decoded.suffix)) ||
+	if isLegacy && (decoded.isSharedResult() || !hashRange.Contains(wire.HashKey(decoded.suffix)) ||
 		isKeyedShard && isSupersededLegacyKey(key, decoded, r.state)) {
 		return nil, nil
 	}
@@ -100,8 +100,8 @@ func (b *Batch) isValidBackupRecord(entry *wire.BackupRecord, hashRange *wire.Ha
 		return false
 	}
 	if keyed == nil || !wire.RuleKeyedRecords.IsActive(b.state.EntryVersion) {
-		return len(entry.PartitionKey) <= wire.MaxKeyBytes && hashRange.Contains(wire.PartitionHash(entry.PartitionKey)) &&
-			len(entry.RequestId) > 0 && len(entry.RequestId) <= wire.MaxRequestIDBytes
+		return len(entry.PartitionKey) <= wire.MaxKeyBytes && hashRange.Contains(wire.HashKey(entry.PartitionKey)) &&
+			len(entry.RequestId) > 0 && len(entry.RequestId) <= wire.MaxRequestIDBytes && !wire.HasShardKey(entry.NamespaceId)
 	}
 	first, last := entry.GetHashBounds()
 	digestBytes := len(keyed.OperationDigest)
@@ -140,7 +140,7 @@ func (b *Batch) loadRecord(entry *wire.BackupRecord) error {
 	if _, err := b.trackRequestID(id); err != nil {
 		return err
 	}
-	target := newPartition(entry.NamespaceId, entry.PartitionKey)
+	target := locateLegacyPartition(entry.NamespaceId, entry.PartitionKey)
 	if staysLegacy {
 		if isKeyedShard {
 			b.state.LastLegacyRecordHour = max(b.state.LastLegacyRecordHour, getHour(id.TimeMs))

@@ -55,7 +55,8 @@ func (r recordReader) parseLegacyKey(key []byte) (recordAddress, error) {
 	if err != nil {
 		return recordAddress{}, engine.MarkCorruption(err)
 	}
-	return newRecordAddress(nil, parseRequestID(decoded.name, r.state), newPartition(decoded.namespaceID, decoded.suffix), r.state), nil
+	target := locateLegacyPartition(decoded.namespaceID, decoded.suffix)
+	return newRecordAddress(nil, parseRequestID(decoded.name, r.state), target, r.state), nil
 }
 
 // convertRecord makes stored, which is the legacy record at key with its shared result, what getKeyedRecord would return for address.

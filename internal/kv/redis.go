@@ -28,12 +28,12 @@ func (v *view) getRedisState() *redisState {
 // applyBudgetedRedisWrite skips the write once the request has used up budget. A short command can
 // return or rewrite megabytes, so the size of a request does not bound its cost. The budget depends
 // only on the log and on logical content, and a skipped write leaves no record.
-func (b *Batch) applyBudgetedRedisWrite(namespaceID uint32, operation *wire.Operation) (*wire.Result, error) {
+func (b *Batch) applyBudgetedRedisWrite(target partition, operation *wire.Operation) (*wire.Result, error) {
 	if b.progress.RedisBudgetBytes <= 0 {
 		return &wire.Result{Code: wire.CodeResponseFull}, nil
 	}
 	b.redisWorkBytes = 0
-	result, err := b.applyRedisWrite(namespaceID, operation)
+	result, err := b.applyRedisWrite(target, operation)
 	b.progress.RedisBudgetBytes -= int64(max(b.redisWorkBytes, len(result.GetValue())))
 	return result, err
 }

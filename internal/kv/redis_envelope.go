@@ -11,11 +11,11 @@ import (
 )
 
 // applyRedisWrite is applyWrite for an OpRedisWrite, which may have an envelope.
-func (b *Batch) applyRedisWrite(namespaceID uint32, operation *wire.Operation) (*wire.Result, error) {
+func (b *Batch) applyRedisWrite(target partition, operation *wire.Operation) (*wire.Result, error) {
 	if wire.RuleCommitMembers.IsActive(b.state.EntryVersion) && operation.HasRedisEnvelope(wire.RedisMembersEnvelope) {
-		return b.applySharedCommit(namespaceID, operation)
+		return b.applySharedCommit(target, operation)
 	}
-	return b.applyWrite(namespaceID, operation)
+	return b.applyWrite(target, operation)
 }
 
 // validateLoggedProgram returns an error if this release cannot decode an OpRedisWrite of a log entry.
@@ -27,29 +27,29 @@ func validateLoggedProgram(operation *wire.Operation) error {
 }
 
 // applySharedCommit applies the writes of several scripts and records the reply of each, or does neither.
-func (b *Batch) applySharedCommit(namespaceID uint32, operation *wire.Operation) (*wire.Result, error) {
+func (b *Batch) applySharedCommit(target partition, operation *wire.Operation) (*wire.Result, error) {
 	arguments, commit := operation.CutRedisEnvelope(wire.RedisMembersEnvelope)
 	if commit == nil || len(arguments)%2 != 0 {
 		return nil, errors.New("the members of a Redis commit are malformed")
 	}
-	isNew, err := b.isNewRequest(namespaceID, commit)
+	isNew, err := b.isNewRequest(target, commit)
 	if err != nil {
 		return nil, err
 	}
 	if !isNew {
-		return b.applyWrite(namespaceID, commit)
+		return b.applyWrite(target, commit)
 	}
 	var members []*wire.Operation
 	for pair := range slices.Chunk(arguments, 2) {
 		member := &wire.Operation{Type: wire.OpRedisWrite, PartitionKey: commit.PartitionKey, RequestId: pair[0], Value: pair[1]}
-		if isNew, err := b.isNewRequest(namespaceID, member); err != nil || !isNew {
+		if isNew, err := b.isNewRequest(target, member); err != nil || !isNew {
 			conflict := wire.NewFailure(wire.CodeConditionFailed, "a script of the commit has been requested before")
 			conflict.Detail.FailedIndex = new(uint32(len(members)))
 			return conflict, err
 		}
 		members = append(members, member)
 	}
-	result, err := b.applyWrite(namespaceID, commit)
+	result, err := b.applyWrite(target, commit)
 	if err != nil || result.Code != wire.CodeOK {
 		return result, err
 	}
@@ -58,7 +58,7 @@ func (b *Batch) applySharedCommit(namespaceID uint32, operation *wire.Operation)
 	defer func(workBytes int) { b.redisWorkBytes = workBytes }(b.redisWorkBytes)
 	detail := &wire.ResultDetail{}
 	for _, member := range members {
-		recorded, err := b.applyWrite(namespaceID, member)
+		recorded, err := b.applyWrite(target, member)
 		if err != nil {
 			return nil, fmt.Errorf("record request_id=%q of a shared commit: %w", member.RequestId, err)
 		}
@@ -68,8 +68,7 @@ func (b *Batch) applySharedCommit(namespaceID uint32, operation *wire.Operation)
 }
 
 // isNewRequest reports whether applyWrite would execute operation: the shard owns it, and its request ID is valid and has no record.
-func (b *Batch) isNewRequest(namespaceID uint32, operation *wire.Operation) (bool, error) {
-	target := newPartition(namespaceID, operation.PartitionKey)
+func (b *Batch) isNewRequest(target partition, operation *wire.Operation) (bool, error) {
 	if checkOwnership(b.state, target.hash) != nil || b.checkRequestTime(parseRequestID(operation.RequestId, b.state)) != nil {
 		return false, nil
 	}

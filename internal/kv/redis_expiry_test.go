@@ -24,7 +24,7 @@ func TestHashOfEntryVersion1KeepsItsExpiry(t *testing.T) {
 	f := newFixture(t)
 	f.apply(newProgram(0, "hset k a 1 b 2", "expire k 30"))
 	rows := view{db: f.store.db}
-	if stored, err := rows.getRow(newPartition(testNamespaceID, []byte("k")).encodeRowKey([]byte("a"))); rows.closeIterator(err) != nil || stored.IsHashExpiry {
+	if stored, err := rows.getRow(testNamespace.locatePartition([]byte("k")).encodeRowKey([]byte("a"))); rows.closeIterator(err) != nil || stored.IsHashExpiry {
 		t.Fatalf("error=%v, is_hash_expiry=%t, expected no flag that entry version 1 does not know", err, stored.IsHashExpiry)
 	}
 	requireReplies(t, f.raiseEntryVersion().apply(newProgram(0, "ttl k", "expire k 60 gt", "hset k c 3", "ttl k"))[0], ":30 :1 :1 :60")

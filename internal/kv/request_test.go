@@ -13,7 +13,7 @@ import (
 // newShardPair returns two shards of one store. They share the bucket of the partition "user",
 // which belongs to upper.
 func newShardPair(t *testing.T) (lower, upper *fixture) {
-	f, boundary := newEmptyFixture(t), wire.PartitionHash([]byte("user"))
+	f, boundary := newEmptyFixture(t), wire.HashKey([]byte("user"))
 	return f.withShard(1, 1, boundary-1), f.withShard(2, boundary, math.MaxUint64)
 }
 
@@ -132,7 +132,7 @@ func TestRetryAppliesOnceAtAnyAge(t *testing.T) {
 func TestRequestIDKeepsItsResultAfterTheLaterClockIsOutvoted(t *testing.T) {
 	f, laterTime := newFixture(t), 3*time.Hour
 	increment := newOperation(wire.OpIncrement, "p", "k")
-	increment.Options, increment.RequestId = &wire.OperationOptions{Delta: 1}, wire.NewRequestID(time.UnixMilli(int64(f.timeMs)).Add(laterTime), increment.RoutingHash())
+	increment.Options, increment.RequestId = &wire.OperationOptions{Delta: 1}, wire.NewRequestID(time.UnixMilli(int64(f.timeMs)).Add(laterTime), increment.RoutingHash(nil))
 	for _, laterClockMs := range []uint64{f.timeMs + uint64(laterTime.Milliseconds()), 0} {
 		command := f.newCommand(increment)
 		command.EntryVersion, command.LaterClockMs = wire.EntryVersion4, laterClockMs

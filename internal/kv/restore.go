@@ -124,7 +124,7 @@ func (b *Batch) loadEntries(entries *wire.BackupEntries, hashRange *wire.HashRan
 		loaded := layout.Row{Version: entry.Version, ExpiresAtMs: entry.ExpiresAtMs, Value: entry.Value}
 		loaded.IsHashExpiry = entry.IsHashExpiry && entry.ExpiresAtMs != 0 && wire.RuleHashExpiryMark.IsActive(b.state.EntryVersion)
 		if loaded.IsLive(b.state.TimeMs) {
-			b.view.pendingRows.setRow(newPartition(entry.NamespaceId, entry.PartitionKey).encodeRowKey(entry.SortKey), loaded)
+			b.view.pendingRows.setRow(locateBackupRow(entry).encodeRowKey(entry.SortKey), loaded)
 		}
 	}
 	for _, entry := range entries.GetRecords() {
@@ -136,20 +136,20 @@ func (b *Batch) loadEntries(entries *wire.BackupEntries, hashRange *wire.HashRan
 }
 
 func (b *Batch) checkEntries(entries *wire.BackupEntries, hashRange *wire.HashRange) *wire.Result {
-	isValidPartition := func(namespaceID uint32, key []byte) bool {
-		return namespaceID != wire.MetadataNamespaceID && len(key) <= wire.MaxKeyBytes && hashRange.Contains(wire.PartitionHash(key))
+	isValidPartition := func(target partition) bool {
+		return target.namespaceID != wire.MetadataNamespaceID && len(target.key) <= wire.MaxKeyBytes && hashRange.Contains(target.hash)
 	}
 	for _, entry := range entries.GetRows() {
 		sortKey := entry.SortKey
 		isAuxiliary := wire.RuleHashHeader.IsActive(b.state.EntryVersion) && wire.IsListNamespace(entry.NamespaceId) &&
-			isAuxiliaryKey(newPartition(entry.NamespaceId, entry.PartitionKey).encodeRowKey(sortKey))
+			isAuxiliaryKey(locateBackupRow(entry).encodeRowKey(sortKey))
 		if wire.RuleLists.IsActive(b.state.EntryVersion) && wire.IsListNamespace(entry.NamespaceId) {
 			// The position of an element does not count toward the limit.
 			if decoded := rediscmd.DecodeListRowKey(entry.PartitionKey, sortKey); decoded.IsElement {
 				sortKey = decoded.HeaderSortKey
 			}
 		}
-		if !isValidPartition(entry.NamespaceId, entry.PartitionKey) || len(sortKey) > wire.MaxKeyBytes || len(entry.Value) > wire.MaxValueBytes ||
+		if !isValidPartition(locateBackupRow(entry)) || len(sortKey) > wire.MaxKeyBytes || len(entry.Value) > wire.MaxValueBytes ||
 			entry.Version == 0 || entry.Version > b.state.LastVersion || isAuxiliary {
 			return wire.NewFailure(wire.CodeInvalidArgument, "the row with partition_key=%.100q, sort_key=%.100q and version=%d is invalid",
 				entry.PartitionKey, entry.SortKey, entry.Version)
@@ -165,6 +165,6 @@ func (b *Batch) checkEntries(entries *wire.BackupEntries, hashRange *wire.HashRa
 	return nil
 }
 
-func newPartition(namespaceID uint32, key []byte) partition {
-	return partition{hash: wire.PartitionHash(key), namespaceID: namespaceID, key: key}
+func locateBackupRow(row *wire.BackupRow) partition {
+	return partition{hash: row.RoutingHash(), namespaceID: row.NamespaceId, key: row.PartitionKey}
 }

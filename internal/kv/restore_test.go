@@ -62,7 +62,7 @@ func newRowEntries(partitionKey string) *wire.BackupEntries {
 
 // The boundary is inside a bucket, where the position of a record differs between the two shards.
 func TestEntriesMoveBetweenShardsWithAnyBoundary(t *testing.T) {
-	source, boundary := newFixture(t), wire.PartitionHash([]byte("partition-0"))
+	source, boundary := newFixture(t), wire.HashKey([]byte("partition-0"))
 	var writes []*wire.Operation
 	for index := range 60 {
 		key := fmt.Sprint("partition-", index/3)
@@ -80,7 +80,7 @@ func TestEntriesMoveBetweenShardsWithAnyBoundary(t *testing.T) {
 		target.requireStep(wire.CodeOK, testBackupID, newLoad(entries))
 		target.requireStep(wire.CodeOK, testBackupID, newUnlock())
 		for index, result := range target.apply(writes...) {
-			if hashRange.Contains(writes[index].RoutingHash()) && !result.EqualVT(expected[index]) {
+			if hashRange.Contains(writes[index].RoutingHash(nil)) && !result.EqualVT(expected[index]) {
 				t.Fatalf("the retry of %v returned %v, expected %v", writes[index], result, expected[index])
 			}
 		}

@@ -47,7 +47,7 @@ func TestDamagedRowFailsEveryKindOfRead(t *testing.T) {
 			f := newFixture(t).setEntryVersion(wire.EntryVersion4)
 			f.apply(append(others, newPut("p", "s", "1000"))...)
 			requireNoError(t, f.store.Flush())
-			key := newPartition(testNamespaceID, []byte("p")).encodeRowKey([]byte("s"))
+			key := testNamespace.locatePartition([]byte("p")).encodeRowKey([]byte("s"))
 			stored, closer, err := f.store.db.Get(key)
 			requireNoError(t, err)
 			requireNoError(t, f.store.db.Set(key, bytes.Replace(stored, []byte("1000"), []byte("9000"), 1), pebble.NoSync))

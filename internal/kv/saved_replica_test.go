@@ -84,7 +84,7 @@ func TestChildOfCorruptShardSavesOnlyItsRows(t *testing.T) {
 	var expected []string
 	for index := range 10 {
 		partitionKey := fmt.Sprint(index)
-		if f.apply(newPut(partitionKey, "", "v")); wire.PartitionHash([]byte(partitionKey)) >= splitHash {
+		if f.apply(newPut(partitionKey, "", "v")); wire.HashKey([]byte(partitionKey)) >= splitHash {
 			expected = append(expected, partitionKey+"=v")
 		}
 	}

@@ -17,11 +17,11 @@ func TestPausesAmongOwnTombstonesDoNotShowPrecedingForeignRow(t *testing.T) {
 	const tombstoneCount, pageCount, tolerance = 3 * listingSegmentKeys, 3000, 0.08
 	var lowerKeys []string
 	for index := 0; len(lowerKeys) < 2; index++ {
-		if key := fmt.Sprint("key", index); wire.PartitionHash([]byte(key)) < wire.PartitionHash([]byte("p")) {
+		if key := fmt.Sprint("key", index); wire.HashKey([]byte(key)) < wire.HashKey([]byte("p")) {
 			lowerKeys = append(lowerKeys, key)
 		}
 	}
-	if wire.PartitionHash([]byte(lowerKeys[0])) > wire.PartitionHash([]byte(lowerKeys[1])) {
+	if wire.HashKey([]byte(lowerKeys[0])) > wire.HashKey([]byte(lowerKeys[1])) {
 		slices.Reverse(lowerKeys)
 	}
 	for _, hasEarlierOwnKey := range []bool{false, true} {

@@ -48,7 +48,7 @@ func TestSplitDividesRowsAndRecords(t *testing.T) {
 	}
 	for index, write := range writes {
 		owner, other := parent, child
-		if child.shard.State().Shard.HashRange.Contains(write.RoutingHash()) {
+		if child.shard.State().Shard.HashRange.Contains(write.RoutingHash(nil)) {
 			owner, other = child, parent
 		}
 		requireCode(t, other.apply(write)[0], wire.CodeNotLeader)

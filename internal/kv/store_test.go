@@ -28,7 +28,7 @@ import (
 func TestCrashLeavesEveryShardAtBatchBoundary(t *testing.T) {
 	lower, upper := newShardPair(t)
 	fixtures, partitionKeys := []*fixture{lower, upper}, []string{"partition-0", "user"}
-	for index := 1; !lower.shard.State().Shard.HashRange.Contains(wire.PartitionHash([]byte(partitionKeys[0]))); index++ {
+	for index := 1; !lower.shard.State().Shard.HashRange.Contains(wire.HashKey([]byte(partitionKeys[0]))); index++ {
 		partitionKeys[0] = "partition-" + strconv.Itoa(index)
 	}
 	var flushedIndex uint64

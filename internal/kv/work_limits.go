@@ -45,7 +45,7 @@ func (p *entryProgress) startRequest(request *wire.Request) {
 
 // An appliedRequest is the request that a batch is applying.
 type appliedRequest struct {
-	namespaceID    uint32
+	namespace      namespace
 	allowanceBytes int64
 	needsResults   bool
 	// budget covers the results of reads and resolves.
@@ -58,14 +58,17 @@ func newAppliedRequest(request *wire.Request, needsResults bool) appliedRequest 
 		sizeBytes += operation.CallCount()*wire.StepWorkBytes + operation.PayloadBytes()
 	}
 	return appliedRequest{
-		namespaceID: request.NamespaceId, allowanceBytes: allowanceBaseBytes + allowanceSizeFactor*int64(sizeBytes),
-		needsResults: needsResults, budget: responseBudget{remainingBytes: request.ResponseBudget()},
+		namespace:      namespace{request.NamespaceId, request.ShardKey},
+		allowanceBytes: allowanceBaseBytes + allowanceSizeFactor*int64(sizeBytes),
+		needsResults:   needsResults, budget: responseBudget{remainingBytes: request.ResponseBudget()},
 	}
 }
 
 // applyOperation returns nil for a read unless the request needs results.
 func (b *Batch) applyOperation(request *appliedRequest, operation *wire.Operation) (*wire.Result, error) {
 	switch {
+	case wire.RuleShardKeys.IsActive(b.state.EntryVersion) && wire.HasShardKey(request.namespace.id) && request.namespace.shardKey == nil:
+		return wire.NewFailure(wire.CodeInvalidArgument, "the entry lacks the shard key of namespace_id=%d", request.namespace.id), nil
 	case operation.IsWrite():
 		result, err := b.applyMeteredWrite(request, operation)
 		if err != nil || !request.needsResults {
@@ -78,7 +81,7 @@ func (b *Batch) applyOperation(request *appliedRequest, operation *wire.Operatio
 		return &wire.Result{Code: wire.CodeResponseFull}, nil
 	}
 	remainingBytes := request.budget.remainingBytes
-	result, err := b.applyRead(request.namespaceID, operation, &request.budget)
+	result, err := b.applyRead(request.namespace, operation, &request.budget)
 	b.resultBytes += remainingBytes - request.budget.remainingBytes
 	return result, err
 }
@@ -98,9 +101,9 @@ func (b *Batch) applyMeteredWrite(request *appliedRequest, operation *wire.Opera
 	case b.meter.IsExceeded():
 		return b.newWorkLimitResult(), nil
 	case operation.Type == wire.OpRedisWrite:
-		result, err = b.applyBudgetedRedisWrite(request.namespaceID, operation)
+		result, err = b.applyBudgetedRedisWrite(request.namespace.locatePartition(operation.PartitionKey), operation)
 	default:
-		result, err = b.applyWrite(request.namespaceID, operation)
+		result, err = b.applyWrite(request.namespace.locatePartition(operation.PartitionKey), operation)
 	}
 	progress.EntryWorkBytes += int64(b.meter.SpentBytes)
 	progress.RequestWorkBytes += int64(b.meter.SpentBytes)

@@ -104,6 +104,10 @@ func (n *Node) handleExecute(call *transport.Call) {
 		n.answerReadQuery(call, request.ReadQuery)
 		return
 	}
+	if failure := request.CheckShardKey(); failure != nil {
+		call.Reply(&wire.Response{Failure: failure})
+		return
+	}
 	e := &execution{node: n, call: call, request: request, deadline: call.ReceivedAt.Add(request.Timeout())}
 	e.span = tracing.StartSpan(n.config.Tracer, "kvgate.storage/Execute", request, call.ReceivedAt)
 	// The controller must keep working during an overload.
@@ -131,7 +135,7 @@ func (e *execution) run() {
 	e.results = wire.ResultPool.Pointers.Allocate(e.call.Arena, len(operations))
 	e.unfinished.Store(1)
 	table := e.node.replicas.GetTable()
-	table.SampleCalls(operations, e.node.config.CallSampleStride)
+	table.SampleCalls(e.request, e.node.config.CallSampleStride)
 	// A read that may overlap a write goes through the log with it, which keeps them in request order.
 	footprint := batchorder.NewFootprint(operations)
 	defer footprint.Release()
@@ -146,7 +150,7 @@ func (e *execution) run() {
 		if e.results[index] = kv.ValidateOperation(e.request.NamespaceId, operation); e.results[index] != nil {
 			continue
 		}
-		hash := operation.RoutingHash()
+		hash := operation.RoutingHash(e.request.ShardKey)
 		position := e.findShard(table, hash, index)
 		switch {
 		case position < 0:
@@ -156,7 +160,8 @@ func (e *execution) run() {
 		case operation.Type == wire.OpListKeys:
 			e.listings.pendingIndexes = append(e.listings.pendingIndexes, index)
 		case operation.IsWrite() || footprint.MayOverlap(operation):
-			if e.results[index] = versionGate.checkOperation(table.ByHash[position], operation, hash); e.results[index] == nil {
+			e.results[index] = versionGate.checkOperation(table.ByHash[position], e.request, operation, hash)
+			if e.results[index] == nil {
 				writes.add(e, table.ByHash[position], index)
 			}
 		default:
@@ -250,7 +255,8 @@ func (w *writeRouter) add(e *execution, member *replica.Replica, index int) {
 	writes := (*w)[member]
 	if writes == nil {
 		writes = &writeSet{execution: e}
-		writes.Write = replica.Write{Request: &wire.Request{NamespaceId: e.request.NamespaceId}, Deadline: e.deadline, Finish: writes.finish}
+		request := &wire.Request{NamespaceId: e.request.NamespaceId, ShardKey: e.request.ShardKey}
+		writes.Write = replica.Write{Request: request, Deadline: e.deadline, Finish: writes.finish}
 		(*w)[member] = writes
 	}
 	writes.add(index)

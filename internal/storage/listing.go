@@ -103,7 +103,7 @@ func (e *execution) readListings() {
 		e.pacedFor, e.isOnWorker = e.pacedFor+time.Since(queuedAt), true
 		reads, table := readSet{execution: e, isTimeCommitted: e.listings.readCount > 1}, e.node.replicas.GetTable()
 		for _, index := range indexes {
-			hash := e.request.Operations[index].RoutingHash()
+			hash := e.request.Operations[index].RoutingHash(e.request.ShardKey)
 			if position := e.findShard(table, hash, index); position >= 0 {
 				reads.add(table, position, hash, index)
 			}

@@ -18,7 +18,8 @@ func (e *execution) startScript(table *replica.Table, index int) {
 	if e.results[index] = kv.ValidateOperationFields(namespaceID, operation); e.results[index] != nil {
 		return
 	}
-	position := e.findShard(table, operation.RoutingHash(), index)
+	namespace := &wire.Namespace{Id: namespaceID, ShardKey: e.request.ShardKey}
+	position := e.findShard(table, operation.RoutingHash(namespace.ShardKey), index)
 	if position < 0 {
 		return
 	}
@@ -27,7 +28,7 @@ func (e *execution) startScript(table *replica.Table, index int) {
 	}
 	e.usesLog, e.hasScript = true, true
 	e.unfinished.Add(1)
-	job := e.node.newScriptJob(namespaceID, operation, e.deadline)
+	job := e.node.newScriptJob(namespace, operation, e.deadline)
 	job.Charge = quota.Charge{Pool: e.memory.charge.Pool, Tenant: e.memory.charge.Tenant, IsInProgress: true}
 	job.Finish = func(result *wire.Result, _ []byte, _ int) {
 		job.Charge.Release()
@@ -58,36 +59,38 @@ func checkRule(member *replica.Replica, rule wire.Rule) *wire.Result {
 	return nil
 }
 
-func (n *Node) newScriptJob(namespaceID uint32, operation *wire.Operation, deadline time.Time) *scriptrun.Job {
+func (n *Node) newScriptJob(namespace *wire.Namespace, operation *wire.Operation, deadline time.Time) *scriptrun.Job {
 	return &scriptrun.Job{
 		RequestID: operation.RequestId, Deadline: deadline, Timeout: time.Until(deadline),
 		Execute: func(operation *wire.Operation, timeout time.Duration) (result *wire.Result) {
 			// The scope keeps the store open during the operation.
 			result = &wire.Result{Code: wire.CodeNotLeader}
-			n.scope.Run(func() { result = n.executeForScript(namespaceID, operation, time.Now().Add(timeout)) })
+			n.scope.Run(func() { result = n.executeForScript(namespace, operation, time.Now().Add(timeout)) })
 			return result
 		},
 	}
 }
 
 // executeForScript runs a fetch or a commit on this node's replica of the partition.
-func (n *Node) executeForScript(namespaceID uint32, operation *wire.Operation, deadline time.Time) *wire.Result {
+func (n *Node) executeForScript(namespace *wire.Namespace, operation *wire.Operation, deadline time.Time) *wire.Result {
 	table := n.replicas.GetTable()
-	position := table.FindByHash(operation.RoutingHash())
+	position := table.FindByHash(operation.RoutingHash(namespace.ShardKey))
 	if position < 0 {
 		return &wire.Result{Code: wire.CodeNotLeader}
 	}
 	if operation.IsWrite() {
-		return n.executeThroughLog(table.ByHash[position], namespaceID, operation, deadline)
+		return n.executeThroughLog(table.ByHash[position], namespace, operation, deadline)
 	}
-	return n.fetchScriptRows(table.ByHash[position], namespaceID, operation, deadline)
+	return n.fetchScriptRows(table.ByHash[position], namespace, operation, deadline)
 }
 
 // executeThroughLog blocks until operation has a result. It reports the delay that the script's request does not.
-func (n *Node) executeThroughLog(member *replica.Replica, namespaceID uint32, operation *wire.Operation, deadline time.Time) *wire.Result {
+func (n *Node) executeThroughLog(
+	member *replica.Replica, namespace *wire.Namespace, operation *wire.Operation, deadline time.Time,
+) *wire.Result {
 	results, startedAt := make(chan *wire.Result, 1), time.Now()
 	n.submitWrite(member, &replica.Write{
-		Request:  &wire.Request{NamespaceId: namespaceID, Operations: []*wire.Operation{operation}},
+		Request:  &wire.Request{NamespaceId: namespace.Id, ShardKey: namespace.ShardKey, Operations: []*wire.Operation{operation}},
 		Deadline: deadline,
 		Finish:   func(finished []*wire.Result) { results <- finished[0] },
 	})
@@ -103,7 +106,7 @@ func (n *Node) executeThroughLog(member *replica.Replica, namespaceID uint32, op
 }
 
 // fetchScriptRows reads the applied state without confirming the leadership, because the script's commit validates the rows.
-func (n *Node) fetchScriptRows(member *replica.Replica, namespaceID uint32, fetch *wire.Operation, deadline time.Time) *wire.Result {
+func (n *Node) fetchScriptRows(member *replica.Replica, namespace *wire.Namespace, fetch *wire.Operation, deadline time.Time) *wire.Result {
 	current := member.GetLeadership()
 	if current == nil {
 		return member.BuildNotLeader()
@@ -119,9 +122,10 @@ func (n *Node) fetchScriptRows(member *replica.Replica, namespaceID uint32, fetc
 	}
 	for nowMs := member.GetReadTimeMs(timeMs); ; nowMs = 0 {
 		calls := []kv.ReadCall{{
-			Shard: member.GetShard(), Hash: fetch.RoutingHash(), Operation: fetch, NowMs: nowMs, TTLStartMs: ttlStartMs, Result: &wire.Result{},
+			Shard: member.GetShard(), Hash: fetch.RoutingHash(namespace.ShardKey), Operation: fetch,
+			NowMs: nowMs, TTLStartMs: ttlStartMs, Result: &wire.Result{},
 		}}
-		if err := n.store.Read(nil, namespaceID, calls, wire.MaxResponseBytes); err != nil {
+		if err := n.store.Read(nil, namespace.Id, calls, wire.MaxResponseBytes); err != nil {
 			n.scope.Fail(err)
 			return member.BuildNotLeader()
 		}
@@ -133,7 +137,7 @@ func (n *Node) fetchScriptRows(member *replica.Replica, namespaceID uint32, fetc
 		}
 		// Any entry commits the time by which the row has expired.
 		lookup := &wire.Operation{Type: wire.OpLookup, PartitionKey: fetch.PartitionKey, RequestId: []byte("time")}
-		if result := n.executeThroughLog(member, namespaceID, lookup, deadline); result.Code != wire.CodeOK {
+		if result := n.executeThroughLog(member, namespace, lookup, deadline); result.Code != wire.CodeOK {
 			return member.BuildNotLeader()
 		}
 	}

@@ -53,6 +53,6 @@ func newSample(namespace string, key []byte) *wire.PartitionSample {
 		Namespace:   strings.Clone(truncateName(namespace)),
 		KeyPrefix:   slices.Clone(key[:min(len(key), maxKeyPrefixBytes)]),
 		IsTruncated: len(key) > maxKeyPrefixBytes,
-		Hash:        wire.PartitionHash(key),
+		Hash:        wire.HashKey(key),
 	}
 }

@@ -43,6 +43,12 @@ func ValidateConfig(config *wire.ClusterConfig) error {
 	if err := validateNames("namespace", config.GetNamespaces(), MaxNamespaceCount, func(index int, _ string) string { return strconv.Itoa(index) }); err != nil {
 		return err
 	}
+	for index, namespace := range config.GetNamespaces() {
+		if parameter, err := namespace.ShardKey.Validate(); err != nil {
+			path := []string{"namespaces", strconv.Itoa(index), "shard_key", parameter}
+			return newConfigError(path, "shard_key of namespace %q: %v", namespace.Name, err)
+		}
+	}
 	if err := validateNames("tenant", config.GetTenants(), MaxTenantCount, func(_ int, name string) string { return name }); err != nil {
 		return err
 	}
@@ -108,13 +114,17 @@ func ReviseConfig(current, requested *wire.ClusterConfig) (*wire.ClusterConfig, 
 			return nil, newConfigError([]string{"namespaces"},
 				"namespace %q is missing; list it, or delete it with 'kvgate namespace drop'", namespace.Name)
 		}
+		if requestedKey := byName[namespace.Name].ShardKey; !requestedKey.EqualVT(namespace.ShardKey) {
+			return nil, newConfigError([]string{"namespaces"},
+				"the shard_key of namespace %q cannot change from %s to %s; create a new namespace, and copy the data with "+
+					"'kvgate export' and 'kvgate import'", namespace.Name, namespace.ShardKey.Format(), requestedKey.Format())
+		}
 		byName[namespace.Name].Id = namespace.Id
 	}
 	revised.Revision, revised.NextNamespaceId, revised.Access = current.Revision, current.NextNamespaceId, current.Access
 	for _, namespace := range revised.Namespaces {
 		if namespace.Id == 0 {
-			namespace.Id = revised.NextNamespaceId
-			revised.NextNamespaceId++
+			assignNamespaceID(revised, namespace)
 		}
 	}
 	revised.DroppedNamespaces = current.DroppedNamespaces

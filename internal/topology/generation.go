@@ -6,8 +6,8 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// namespaceIDPeriod keeps the namespace IDs that follow a generation well below wire.ListNamespaceBit.
-const namespaceIDPeriod = 1 << 30
+// namespaceIDPeriod keeps the namespace IDs that follow a generation well below wire.ShardKeyNamespaceBit.
+const namespaceIDPeriod = 15 << 26
 
 // AdvanceGeneration moves the counters of state into generation, above all that an earlier generation has used.
 func AdvanceGeneration(state *wire.ClusterState, generation uint64) {

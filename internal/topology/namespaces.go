@@ -75,14 +75,22 @@ func reserveNamespaces(config *wire.ClusterConfig, requested *wire.NamespaceRest
 			}
 			restore.ReplacedNamespaces = restore.ReplacedNamespaces.Union(wire.NewNamespaceSet(existing.Id))
 		}
-		if err := ValidateNamespaceName(name); err != nil {
+		if err := ValidateConfig(&wire.ClusterConfig{Namespaces: []*wire.Namespace{added.Namespace}}); err != nil {
 			return err
 		}
-		added.Namespace.Id = config.NextNamespaceId
-		config.NextNamespaceId++
+		assignNamespaceID(config, added.Namespace)
 		restore.Namespaces = append(restore.Namespaces, added)
 	}
 	return checkReservedNames(config)
+}
+
+// assignNamespaceID gives namespace the next ID of config.
+func assignNamespaceID(config *wire.ClusterConfig, namespace *wire.Namespace) {
+	namespace.Id = config.NextNamespaceId
+	if namespace.ShardKey != nil {
+		namespace.Id |= wire.ShardKeyNamespaceBit
+	}
+	config.NextNamespaceId++
 }
 
 // ValidateNamespaceName returns a *ConfigError if no namespace can have name.
@@ -159,7 +167,7 @@ func dropNamespace(config *wire.ClusterConfig, id uint32) error {
 }
 
 func dropIDs(config *wire.ClusterConfig, ids *wire.NamespaceSet) {
-	config.DroppedNamespaces = config.DroppedNamespaces.Union(ids)
+	config.DroppedNamespaces = config.DroppedNamespaces.Union(ids).Union(ids.ToggleShardKeyBit())
 	isDropped := func(namespace *wire.Namespace) bool { return ids.Contains(namespace.Id) }
 	config.Namespaces = slices.DeleteFunc(config.Namespaces, isDropped)
 	config.Restores = slices.DeleteFunc(config.Restores, func(restore *wire.NamespaceRestore) bool {

@@ -59,7 +59,8 @@ func TestAppendTouchesEveryReadOfItsPartition(t *testing.T) {
 	var footprint CommandFootprint
 	footprint.Parse(encoded)
 	for _, read := range []*Operation{{Type: OpGet, SortKey: FormatSequenceKey([]byte("m/"), 7)}, {Type: OpScan}} {
-		hashes := AppendReadHashes(nil, PartitionHash(partitionKey), read)
+		read.PartitionKey = partitionKey
+		hashes := AppendReadHashes(nil, read)
 		if footprint.TouchesAll || !slices.ContainsFunc(hashes, func(hash uint64) bool { return slices.Contains(footprint.Hashes, hash) }) {
 			t.Errorf("footprint=%+v, expected one of the hashes=%v of read=%v", footprint, hashes, read)
 		}

@@ -5,7 +5,7 @@ func (x *BackupRecord) GetHashBounds() (first, last uint64) {
 	if keyed := x.GetKeyed(); keyed != nil {
 		return keyed.HashRange.GetFirst(), keyed.HashRange.GetLast()
 	}
-	hash := PartitionHash(x.PartitionKey)
+	hash := HashKey(x.PartitionKey)
 	return hash, hash
 }
 

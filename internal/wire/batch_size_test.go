@@ -7,7 +7,7 @@ import (
 )
 
 func TestGeneratedRequestIDsDoNotCountTowardBatchSize(t *testing.T) {
-	put := &Operation{Type: OpPut, PartitionKey: []byte("k"), Value: make([]byte, MaxBatchBytes/4-1), RequestId: NewRequestID(time.Now(), PartitionHash([]byte("k")))}
+	put := &Operation{Type: OpPut, PartitionKey: []byte("k"), Value: make([]byte, MaxBatchBytes/4-1), RequestId: NewRequestID(time.Now(), HashKey([]byte("k")))}
 	request := &Request{Operations: slices.Repeat([]*Operation{put}, 4)}
 	if failure := ValidateRequest(request); failure != nil {
 		t.Errorf("failure=%v with generated IDs, expected none", failure)

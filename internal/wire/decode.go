@@ -26,6 +26,7 @@ const (
 	tagRequestOperations      = 9<<3 | bytesType
 	tagRequestConcurrency     = 15<<3 | bytesType
 	tagRequestReadQuery       = 50<<3 | bytesType
+	tagRequestShardKey        = 220<<3 | bytesType
 	tagOperationType          = 1<<3 | varintType
 	tagOperationPartitionKey  = 2<<3 | bytesType
 	tagOperationSortKey       = 3<<3 | bytesType
@@ -96,7 +97,7 @@ func (a *Arena) decodeRequest(payload []byte, isFromClient bool) (*Request, erro
 			reader.err = decodeOperation(operations[0], reader.getBytes(), spareCalls+1, unknownLimitBytes)
 			spareCalls -= operations[0].CallCount() - 1
 			operations = operations[1:]
-		case isFromClient && (reader.tag == tagRequestReadQuery || reader.tag == tagRequestConcurrency):
+		case isFromClient && (reader.tag == tagRequestReadQuery || reader.tag == tagRequestConcurrency || reader.tag == tagRequestShardKey):
 		case reader.tag == tagRequestReadQuery:
 			queryBytes += len(reader.getBytes())
 			if reader.checkSize("read_query", queryBytes, maxReadQueryBytes); reader.err == nil {

@@ -47,6 +47,9 @@ func (x *Command) CheckDecodable() error {
 		if len(request.unknownFields) > 0 {
 			return fmt.Errorf("request has unknown fields=%.32x", request.unknownFields)
 		}
+		if _, err := request.ShardKey.Validate(); err != nil {
+			return fmt.Errorf("shard_key: %w", err)
+		}
 		for _, operation := range request.Operations {
 			if !operation.IsWrite() {
 				continue

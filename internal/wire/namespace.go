@@ -14,6 +14,11 @@ func (x *ClusterConfig) FindNamespace(name string) *Namespace {
 	return findElement(x.GetNamespaces(), func(namespace *Namespace) bool { return namespace.Name == name })
 }
 
+// FindNamespaceByID returns the published namespace with id, or nil.
+func (x *ClusterConfig) FindNamespaceByID(id uint32) *Namespace {
+	return findElement(x.GetNamespaces(), func(namespace *Namespace) bool { return namespace.Id == id })
+}
+
 // FindRestore returns the restore with id, or nil.
 func (x *ClusterConfig) FindRestore(id uint32) *NamespaceRestore {
 	return findElement(x.GetRestores(), func(restore *NamespaceRestore) bool { return restore.Id == id })

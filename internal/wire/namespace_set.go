@@ -55,3 +55,13 @@ func CollectNamespaceIDs(namespaces []*Namespace) *NamespaceSet {
 	}
 	return NewNamespaceSet(ids...)
 }
+
+// ToggleShardKeyBit returns the IDs that differ from the set's only in ShardKeyNamespaceBit. No namespace has one, because both
+// kinds of ID share a counter. Dropping them too keeps consecutive drops in one run, and covers the ID of a restore.
+func (x *NamespaceSet) ToggleShardKeyBit() *NamespaceSet {
+	bounds := slices.Clone(x.GetBounds())
+	for index := range bounds {
+		bounds[index] ^= ShardKeyNamespaceBit
+	}
+	return mergeRuns(bounds)
+}

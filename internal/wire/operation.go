@@ -1,10 +1,6 @@
 package wire
 
-import (
-	"slices"
-
-	"github.com/cespare/xxhash/v2"
-)
+import "slices"
 
 // Short names of the operation types.
 const (
@@ -29,23 +25,15 @@ const (
 	MetadataNamespaceID uint32 = 0
 )
 
-// PartitionHash returns the position of partitionKey in the hash space that shards divide.
-func PartitionHash(partitionKey []byte) uint64 {
-	if len(partitionKey) == 0 {
-		return MetadataHash
-	}
-	return max(xxhash.Sum64(partitionKey), MetadataHash+1)
-}
-
-// RoutingHash returns a hash that belongs to the shard that executes the operation.
-func (x *Operation) RoutingHash() uint64 {
+// RoutingHash returns a hash that belongs to the shard that executes the operation. shardKey is that of its namespace.
+func (x *Operation) RoutingHash(shardKey *ShardKey) uint64 {
 	if hashRange := x.GetOptions().GetHashRange(); hashRange != nil {
 		return hashRange.First
 	}
 	if x.Type == OpListKeys {
 		return x.getListingHash()
 	}
-	return PartitionHash(x.PartitionKey)
+	return shardKey.HashPartition(x.PartitionKey)
 }
 
 // AddsData reports whether a shard with full disks refuses the operation.

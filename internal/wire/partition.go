@@ -11,9 +11,9 @@ func FindDominantPartition(count int, getOperation func(index int) *Operation) u
 	first, middle, last := getOperation(count/6).PartitionKey, getOperation(count/2).PartitionKey, getOperation(count*5/6).PartitionKey
 	switch {
 	case bytes.Equal(first, middle) || bytes.Equal(first, last):
-		return PartitionHash(first)
+		return HashKey(first)
 	case bytes.Equal(middle, last):
-		return PartitionHash(middle)
+		return HashKey(middle)
 	default:
 		return 0
 	}

@@ -20,7 +20,7 @@ const (
 	RequestIDOpaque RequestIDKind = iota
 	// RequestIDTimed is a UUIDv7 or a ULID, which embeds its creation time. The case of its letters is not significant.
 	RequestIDTimed
-	// RequestIDNative comes from NewRequestID and embeds its creation time and partition hash.
+	// RequestIDNative comes from NewRequestID and embeds its creation time and the HashKey of its partition key.
 	RequestIDNative
 )
 
@@ -37,15 +37,15 @@ type RequestIDInfo struct {
 	Kind RequestIDKind
 	// TimeMs is the creation time in Unix milliseconds, unless the ID is opaque.
 	TimeMs uint64
-	// Hash is the partition hash of a native ID.
+	// Hash is the HashKey in a native ID. It is the partition's hash only in a namespace without a shard key.
 	Hash uint64
 }
 
-// NewRequestID returns a native request ID for a write to the partition with partitionHash.
-func NewRequestID(now time.Time, partitionHash uint64) []byte {
+// NewRequestID returns a native request ID for a write to the partition key whose HashKey is keyHash.
+func NewRequestID(now time.Time, keyHash uint64) []byte {
 	var raw [nativeIDBinaryBytes]byte
 	binary.BigEndian.PutUint64(raw[0:], uint64(now.UnixMilli())<<16)
-	binary.BigEndian.PutUint64(raw[6:], partitionHash)
+	binary.BigEndian.PutUint64(raw[6:], keyHash)
 	// The global generator is ChaCha8 with a seed from the operating system.
 	binary.BigEndian.PutUint64(raw[14:], rand.Uint64())
 	binary.BigEndian.PutUint16(raw[22:], uint16(rand.Uint32()))

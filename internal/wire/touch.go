@@ -10,7 +10,8 @@ import (
 // A write and a read that can share a key have a touch hash in common; a collision only sends a read to the
 // leader. Gateways and storage nodes must agree on these hashes, so they never change.
 //
-// The touch hash of a key is that of its partition plus that of its sort key. These offsets replace the latter.
+// The touch hash of a key is the HashKey of its partition key, whatever the namespace, plus the hash of its sort key.
+// These offsets replace the latter.
 const (
 	// rangeWriteOffset is for a write that may change any key of the partition.
 	rangeWriteOffset = 1
@@ -24,12 +25,12 @@ const (
 	tagCommandDrop     = 160<<3 | bytesType
 )
 
-func hashTouchedKey(partitionHash uint64, sortKey []byte) uint64 {
-	return partitionHash + bits.RotateLeft64(xxhash.Sum64(sortKey), 32)
+func hashTouchedKey(keyHash uint64, sortKey []byte) uint64 {
+	return keyHash + bits.RotateLeft64(xxhash.Sum64(sortKey), 32)
 }
 
 // HashTouchedPartition returns the touch hash of a read of the whole partition.
-func HashTouchedPartition(partitionHash uint64) uint64 { return partitionHash + anyWriteOffset }
+func HashTouchedPartition(partitionKey []byte) uint64 { return HashKey(partitionKey) + anyWriteOffset }
 
 // AllowsQuorumRead reports whether any replica can serve the operation. A lookup reads request records, which
 // have no touch hash, and a Redis fingerprint is local to the leader's process.
@@ -37,12 +38,13 @@ func (x *Operation) AllowsQuorumRead() bool {
 	return x.Type == OpGet || x.Type == OpScan || x.Type == OpRedisRead && !x.HasRedisFlag(RedisFingerprint)
 }
 
-// AppendReadHashes appends the touch hashes of a read in the partition with partitionHash.
-func AppendReadHashes(hashes []uint64, partitionHash uint64, read *Operation) []uint64 {
+// AppendReadHashes appends the touch hashes of read.
+func AppendReadHashes(hashes []uint64, read *Operation) []uint64 {
 	if read.Type != OpGet {
-		return append(hashes, HashTouchedPartition(partitionHash))
+		return append(hashes, HashTouchedPartition(read.PartitionKey))
 	}
-	return append(hashes, hashTouchedKey(partitionHash, read.SortKey), partitionHash+rangeWriteOffset)
+	keyHash := HashKey(read.PartitionKey)
+	return append(hashes, hashTouchedKey(keyHash, read.SortKey), keyHash+rangeWriteOffset)
 }
 
 // CommandFootprint is what a Command may change.
@@ -91,7 +93,7 @@ func (f *CommandFootprint) addOperation(encoded []byte) error {
 			sortKey = reader.getBytes()
 		}
 	}
-	switch hash := PartitionHash(partitionKey); operationType {
+	switch hash := HashKey(partitionKey); operationType {
 	case OpGet, OpScan, OpRedisRead, OpListKeys, OpLookup, OpResolve:
 	case OpPut, OpDelete, OpIncrement, OpSetTTL:
 		f.Hashes = append(f.Hashes, hashTouchedKey(hash, sortKey), hash+anyWriteOffset)

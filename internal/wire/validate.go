@@ -110,7 +110,7 @@ func validateRequestID(operation *Operation) *Result {
 		return failure
 	}
 	info := ParseRequestID(requestID)
-	if info.Kind == RequestIDNative && len(operation.PartitionKey) > 0 && info.Hash != PartitionHash(operation.PartitionKey) {
+	if info.Kind == RequestIDNative && len(operation.PartitionKey) > 0 && info.Hash != HashKey(operation.PartitionKey) {
 		return NewFailure(CodeInvalidArgument, "request_id=%q was generated for a partition other than partition_key=%q",
 			requestID, operation.PartitionKey)
 	}

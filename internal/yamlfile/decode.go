@@ -110,6 +110,11 @@ func checkLossless(source, decoded *yaml.Node) error {
 		if index := slices.IndexFunc(source.Content, isNull); index >= 0 {
 			return fmt.Errorf("line %d: a list entry has no value", source.Content[index].Line)
 		}
+		for index, entry := range source.Content[:min(len(source.Content), len(decoded.Content))] {
+			if err := checkLossless(entry, decoded.Content[index]); err != nil {
+				return err
+			}
+		}
 	case decoded.ShortTag() == "!!int":
 		var written float64
 		if source.Decode(&written) == nil && written != math.Trunc(written) {

@@ -42,7 +42,7 @@ func parseExportedValues(t *testing.T, exported string) map[string][]string {
 // findPartitionKeyBefore returns a partition key whose hash is below that of key.
 func findPartitionKeyBefore(key string) string {
 	for index := 0; ; index++ {
-		if candidate := fmt.Sprint("before-", index); wire.PartitionHash([]byte(candidate)) < wire.PartitionHash([]byte(key)) {
+		if candidate := fmt.Sprint("before-", index); wire.HashKey([]byte(candidate)) < wire.HashKey([]byte(key)) {
 			return candidate
 		}
 	}

@@ -56,7 +56,7 @@ var directedMutations = []directedMutation{
 		touchTablePath, "by itself.\n\t\t\tt.touchAll(entry.GetIndex())", "by itself.",
 	}}},
 	{"ignore_range_writes", "./internal/testing/sim", laggingTest + "range_delete", []substitution{{
-		"internal/wire/touch.go", ", partitionHash+rangeWriteOffset)", ")",
+		"internal/wire/touch.go", ", keyHash+rangeWriteOffset)", ")",
 	}}},
 	{"ignore_restore_steps", "./internal/storage/replica", "TestRestoreStepTouchesEveryKey", []substitution{{
 		"internal/wire/touch.go", "f.TouchesAll = true", "",

@@ -93,7 +93,7 @@ func testExpiredSourceKeys(t *testing.T, f importFixture) {
 		f.destination.runCommand(t, "set", key, "new")
 	}
 	result, err := f.importWithSender(t, backup.Sender{Executor: f.dialGateway(t), Pending: backup.NewPendingWrites(func(key string) string {
-		return string(wire.NewRequestID(time.Now().Add(time.Hour), wire.PartitionHash([]byte(key))))
+		return string(wire.NewRequestID(time.Now().Add(time.Hour), wire.HashKey([]byte(key))))
 	})}, false)
 	requireNoError(t, err)
 	requireEqual(t, result, redisimport.Result{ExpiredCount: 2})

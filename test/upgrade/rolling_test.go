@@ -38,9 +38,13 @@ func TestRollingUpgrade(t *testing.T) {
 	requireNoError(t, err)
 	for name, runSteps := range map[string]func(*processCluster){
 		"storage nodes first": func(c *processCluster) {
-			c.replaceProcesses(current, storageNames...)
+			c.replaceProcesses(current, storageNames[:2]...)
+			c.requireShardKeyRefused()
+			c.replaceProcesses(current, storageNames[2])
 			c.waitForEntryVersion(wire.MaxEntryVersion)
-			c.replaceProcesses(current, gatewayNames...)
+			c.replaceProcesses(current, gatewayNames[0])
+			c.requireShardKeyOnlyOnFirstGateway()
+			c.replaceProcesses(current, gatewayNames[1])
 			c.replaceProcesses(current, sidecarNames...)
 		},
 		"storage nodes last": func(c *processCluster) {

@@ -36,9 +36,9 @@ func checkStore(t *testing.T, archiveName string) {
 		defer store.Close()
 		for partitionKey, expectedCode := range map[string]wire.Code{"flushed": wire.CodeOK, "logged": wire.CodeNotFound} {
 			get := &wire.Operation{Type: wire.OpGet, PartitionKey: []byte(partitionKey), SortKey: []byte("plain")}
-			calls := []kv.ReadCall{{Hash: get.RoutingHash(), Operation: get, Result: &wire.Result{}}}
+			calls := []kv.ReadCall{{Hash: get.RoutingHash(nil), Operation: get, Result: &wire.Result{}}}
 			for _, shard := range store.Shards() {
-				if shard.State().Shard.HashRange.Contains(get.RoutingHash()) {
+				if shard.State().Shard.HashRange.Contains(get.RoutingHash(nil)) {
 					calls[0].Shard = shard
 				}
 			}

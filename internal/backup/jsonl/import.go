@@ -219,7 +219,7 @@ func (i *importer) dispatchBlock(ctx context.Context, source *block, dispatched 
 
 // addToLane gives each lane a contiguous range of hashes, so that its batches go to few shards.
 func addToLane(linesByLane [][]*line, current *line) {
-	laneIndex, _ := bits.Mul64(wire.PartitionHash(current.put.PartitionKey), uint64(len(linesByLane)))
+	laneIndex, _ := bits.Mul64(wire.HashKey(current.put.PartitionKey), uint64(len(linesByLane)))
 	linesByLane[laneIndex] = append(linesByLane[laneIndex], current)
 }
 

@@ -29,7 +29,7 @@ func ExportSavedReplica(namespaces []*wire.Namespace, visitRows func(func(*wire.
 		if id := row.NamespaceId &^ wire.ListNamespaceBit; namespace == "" && names[id] == "" {
 			names[id] = fmt.Sprintf("unknown-%d", id)
 		}
-		if hash := wire.PartitionHash(row.PartitionKey); hash != previousHash {
+		if hash := row.RoutingHash(); hash != previousHash {
 			if err := sink.Commit(); err != nil {
 				return err
 			}

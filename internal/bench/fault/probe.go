@@ -64,7 +64,7 @@ func (p *Prober) ProbeShard(shardID uint64, hashRange *wire.HashRange) {
 
 func findPartition(prefix string, hashRange *wire.HashRange) string {
 	for index := 0; ; index++ {
-		if partition := prefix + strconv.Itoa(index); hashRange.Contains(wire.PartitionHash([]byte(partition))) {
+		if partition := prefix + strconv.Itoa(index); hashRange.Contains(wire.HashKey([]byte(partition))) {
 			return partition
 		}
 	}

@@ -51,7 +51,7 @@ func (b *testbed) separateShards(ctx context.Context) (isUndisturbed, hasDisturb
 }
 
 func containsPartition(ranges []*wire.HashRange, partition string) bool {
-	hash := wire.PartitionHash([]byte(partition))
+	hash := wire.HashKey([]byte(partition))
 	return slices.ContainsFunc(ranges, func(hashRange *wire.HashRange) bool { return hashRange.Contains(hash) })
 }
 

@@ -42,7 +42,7 @@ func (e *storeExecutor) ExecuteIndependent(operations []*wire.Operation, _ time.
 	for index := len(operations) - 1; index >= 0; index-- {
 		operation := operations[index]
 		if operation.IsWrite() && operation.RequestId == nil {
-			operation.RequestId = wire.NewRequestID(time.Now(), operation.RoutingHash())
+			operation.RequestId = wire.NewRequestID(time.Now(), operation.RoutingHash(nil))
 		}
 		answers[index] = wire.ValidateOperation(operation)
 		switch isScript := operation.HasRedisEnvelope(wire.RedisScriptEnvelope); {
@@ -75,7 +75,7 @@ func (e *storeExecutor) StartAction(uint64, int32) ActionExecutor {
 
 func (e *storeExecutor) applyLocked(operation *wire.Operation) *wire.Result {
 	if !operation.IsWrite() {
-		reads := []kv.ReadCall{{Shard: e.shard, Hash: operation.RoutingHash(), Operation: operation, Result: &wire.Result{}}}
+		reads := []kv.ReadCall{{Shard: e.shard, Hash: operation.RoutingHash(nil), Operation: operation, Result: &wire.Result{}}}
 		if err := e.store.Read(nil, 1, reads, wire.MaxResponseBytes); err != nil {
 			panic(err)
 		}

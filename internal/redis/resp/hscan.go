@@ -101,7 +101,7 @@ func (s *session) runHScan(arguments [][]byte) {
 	}
 	cursor, isInteger := rediscmd.ParseInteger(arguments[2])
 	position, found := s.server.cursors.find(cursor)
-	if !isInteger || cursor != 0 && (!found || position.keyHash != wire.PartitionHash(key)) {
+	if !isInteger || cursor != 0 && (!found || position.keyHash != wire.HashKey(key)) {
 		s.replyError("ERR invalid cursor: this sidecar has no cursor=%.32q for the key; start again from 0", arguments[2])
 		return
 	}
@@ -155,7 +155,7 @@ func (s *session) encodeScanPage(key []byte, prefixBytes int, page *wire.ResultD
 	}
 	var cursor int64
 	if page != nil && page.ResumeAfter != nil {
-		cursor = s.server.cursors.add(scanPosition{wire.PartitionHash(key), bytes.Clone(page.ResumeAfter)})
+		cursor = s.server.cursors.add(scanPosition{wire.HashKey(key), bytes.Clone(page.ResumeAfter)})
 	}
 	return resp3.EncodeAggregate(rediscmd.TypeArray, strconv.FormatInt(cursor, 10), resp3.EncodeAggregate(rediscmd.TypeArray, elements...))
 }

@@ -124,7 +124,7 @@ func (p *pipeline) planReadGroups(calls []call) int {
 		if roundBytes += len(next.partitionKey) + len(next.commands); roundBytes >= maxRoundBytes && index > 0 {
 			return index
 		}
-		hash := wire.PartitionHash(next.partitionKey)
+		hash := wire.HashKey(next.partitionKey)
 		groupIndex, found := p.groupIndexes[hash]
 		if !found || !p.plannedReads[groupIndex].tryAdd(calls, index) {
 			if groupIndex = len(p.plannedReads); groupIndex == maxGroupCount {

@@ -233,7 +233,7 @@ func (p *pipeline) planGroups(calls []call) {
 		}
 		roundBytes += len(next.partitionKey) + len(next.commands)
 		if len(calls) > 1 {
-			hash := wire.PartitionHash(next.partitionKey)
+			hash := wire.HashKey(next.partitionKey)
 			if groupIndex, found := p.groupIndexes[hash]; found {
 				p.groups[groupIndex].tryAdd(calls, index)
 				continue

@@ -41,7 +41,7 @@ func (s *refusalSet) reset(all *wire.Result) {
 
 // findPartition returns the hash of partitionKey, and its index in partitionHashes or that at which it belongs.
 func (s *refusalSet) findPartition(partitionKey []byte) (hash uint32, index int, found bool) {
-	hash = uint32(wire.PartitionHash(partitionKey))
+	hash = uint32(wire.HashKey(partitionKey))
 	index, found = slices.BinarySearch(s.partitionHashes, hash)
 	return hash, index, found
 }

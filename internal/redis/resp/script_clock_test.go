@@ -29,7 +29,7 @@ func (f *fixture) delayFetches(observe func(fetchCount int)) {
 }
 
 func (f *fixture) fetchAt(operation *wire.Operation, nowMs uint64) *wire.Result {
-	reads := []kv.ReadCall{{Shard: f.executor.shard, Hash: operation.RoutingHash(), Operation: operation, NowMs: nowMs, TTLStartMs: nowMs, Result: &wire.Result{}}}
+	reads := []kv.ReadCall{{Shard: f.executor.shard, Hash: operation.RoutingHash(nil), Operation: operation, NowMs: nowMs, TTLStartMs: nowMs, Result: &wire.Result{}}}
 	if err := f.executor.store.Read(nil, 1, reads, wire.MaxResponseBytes); err != nil {
 		f.t.Error(err)
 	}

@@ -22,7 +22,7 @@ func (u *Upstream) canMerge(request *wire.Request) bool {
 func (u *Upstream) executeMerged(request *wire.Request) *wire.Result {
 	startedAt, operation := time.Now(), request.Operations[0]
 	shedding := u.client.FindShedding(startedAt, operation.PartitionKey)
-	info := admission.RequestInfo{Flow: admission.Flow{Partition: wire.PartitionHash(operation.PartitionKey)}, IsStandalone: true, ActionID: rand.Uint64()}
+	info := admission.RequestInfo{Flow: admission.Flow{Partition: wire.HashKey(operation.PartitionKey)}, IsStandalone: true, ActionID: rand.Uint64()}
 	if shedding.Refuses(startedAt, &info) {
 		u.client.CountRefusedAction()
 		return shedRefusal

@@ -38,7 +38,7 @@ func TestTouchIndexBoundsEveryWriteAndIsExactForRecentOnes(t *testing.T) {
 				break
 			}
 		}
-		actual := table.findTouchIndex(wire.AppendReadHashes(nil, read.RoutingHash(), read))
+		actual := table.findTouchIndex(wire.AppendReadHashes(nil, read))
 		if actual < expected || actual > expected && actual+maxGenerationHashes/2 > index+1 {
 			t.Fatalf("touch_index=%d for read=%v at index=%d, expected %d", actual, read, index, expected)
 		}

@@ -85,6 +85,7 @@ func (r *Replica) publishReport() {
 		ShardId: r.ShardID, ReplicaId: r.ID, Shard: r.getReportedDescriptor(), AppliedIndex: state.GetAppliedIndex(),
 		Term: r.log.HardState().Term, CommitIndex: r.log.HardState().Commit, Recovering: r.recovery != nil,
 		LastLogTerm: last.LogTerm, LastLogIndex: last.LogIndex, VersionSamples: r.versions.listSamples(), Corrupt: state.GetIsCorrupt(),
+		EntryVersion: state.GetEntryVersion(),
 	}
 	defer r.report.Store(report)
 	if r.recovery != nil {

@@ -16,6 +16,8 @@ const (
 
 	hotPartitionCount = 2
 	hotPercent        = 30
+
+	partitionsPerShardKey = 3
 )
 
 // sortKeys are the keys of every partition, and rangePrefixes select subsets of them.
@@ -28,6 +30,8 @@ var (
 // moves the hot keys from shard to shard.
 type keyspace struct {
 	prefix string
+	// sharesShardKeys is Options.SharesShardKeys.
+	sharesShardKeys bool
 	// shared is nil unless other recorders use the partitions too. Time then replaces them.
 	shared *sharedPartitions
 
@@ -44,8 +48,9 @@ type partition struct {
 	operationCount, inFlightCount int
 }
 
-func newKeyspace(prefix string, keyCount int) *keyspace {
-	created := &keyspace{prefix: prefix, active: make([]*partition, max((keyCount+len(sortKeys)-1)/len(sortKeys), 1))}
+func newKeyspace(prefix string, keyCount int, sharesShardKeys bool) *keyspace {
+	partitionCount := max((keyCount+len(sortKeys)-1)/len(sortKeys), 1)
+	created := &keyspace{prefix: prefix, sharesShardKeys: sharesShardKeys, active: make([]*partition, partitionCount)}
 	for index := range created.active {
 		created.active[index] = created.createPartition()
 	}
@@ -54,7 +59,11 @@ func newKeyspace(prefix string, keyCount int) *keyspace {
 
 func (k *keyspace) createPartition() *partition {
 	k.createdCount++
-	return &partition{name: k.prefix + "/" + strconv.Itoa(k.createdCount)}
+	name := k.prefix + "/" + strconv.Itoa(k.createdCount)
+	if k.sharesShardKeys {
+		name += "/" + k.prefix + "-" + strconv.Itoa(k.createdCount/partitionsPerShardKey)
+	}
+	return &partition{name: name}
 }
 
 // acquirePartition reserves one operation on a random partition. It returns nil if all are busy.

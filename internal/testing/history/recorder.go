@@ -35,6 +35,8 @@ type Options struct {
 	AccurateClocks bool
 	// LargeValueBytes is the maximum size of the occasional large value. The default is 256 KiB.
 	LargeValueBytes int
+	// SharesShardKeys ends each partition key with a third field, separated by "/", that several partitions have.
+	SharesShardKeys bool
 	// Sharing, if set, makes this one of several recorders whose histories Merge combines.
 	Sharing *Sharing
 }
@@ -71,7 +73,7 @@ type Recorder struct {
 func NewRecorder(options Options) *Recorder {
 	now := time.Now()
 	options = options.withDefaults(now)
-	recorder := &Recorder{options: options, startedAt: now, keyspace: newKeyspace(options.Prefix, options.KeyCount)}
+	recorder := &Recorder{options: options, startedAt: now, keyspace: newKeyspace(options.Prefix, options.KeyCount, options.SharesShardKeys)}
 	if options.Sharing != nil {
 		recorder.applySharing(now)
 	}

@@ -41,7 +41,7 @@ func TestCurrentRequestIDIsValidBesideSlowClock(t *testing.T) {
 		s.SetClockOffset("s1", elapsed)
 		time.Sleep(time.Second)
 		for offset, expected := range map[time.Duration]wire.Code{elapsed: wire.CodeOK, 2 * elapsed: wire.CodeInvalidArgument} {
-			requestID := wire.NewRequestID(time.Now().Add(offset), wire.PartitionHash([]byte("p")))
+			requestID := wire.NewRequestID(time.Now().Add(offset), wire.HashKey([]byte("p")))
 			if result, err := s.Execute("s0", &wire.Operation{Type: wire.OpPut, PartitionKey: []byte("p"), RequestId: requestID}); err != nil || result.Code != expected {
 				t.Errorf("offset=%s: result=%v, error=%v, expected code=%v", offset, result, err, expected)
 			}

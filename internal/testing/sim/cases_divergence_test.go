@@ -81,7 +81,7 @@ func TestCorruptReplicaServesNoQuorumRead(t *testing.T) {
 			t.Helper()
 			request, response := &wire.Request{
 				NamespaceId: 1, Operations: []*wire.Operation{{Type: wire.OpGet, PartitionKey: []byte("p")}},
-				ReadQuery: &wire.ReadQuery{ShardIds: []uint64{1}, TouchHashCounts: []uint32{1}, TouchHashes: []uint64{wire.PartitionHash([]byte("p"))}},
+				ReadQuery: &wire.ReadQuery{ShardIds: []uint64{1}, TouchHashCounts: []uint32{1}, TouchHashes: []uint64{wire.HashKey([]byte("p"))}},
 			}, &wire.Response{}
 			if err := s.Call("s1", wire.Method_METHOD_EXECUTE, request, response); err != nil || response.ResultAt(0).Code != expected {
 				t.Fatalf("response=%v, error=%v, expected code=%v", response, err, expected)

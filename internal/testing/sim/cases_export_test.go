@@ -69,7 +69,7 @@ func TestExportHasEachRowOnceAfterSnapshotLossAndSplit(t *testing.T) {
 		for index := range partitions {
 			partitions[index] = fmt.Sprint("partition-", index)
 		}
-		getHash := func(partition string) uint64 { return wire.PartitionHash([]byte(partition)) }
+		getHash := func(partition string) uint64 { return wire.HashKey([]byte(partition)) }
 		slices.SortFunc(partitions, func(left, right string) int { return cmp.Compare(getHash(left), getHash(right)) })
 		for _, partition := range partitions {
 			s.requireNoError(s.putValue(client.Key{Partition: partition}, 10))

@@ -158,7 +158,7 @@ var findPartitionsAtBoundary = sync.OnceValue(func() (partitions [2]string) {
 	const boundary = math.MaxUint64 / 3
 	for index := 0; partitions[0] == "" || partitions[1] == ""; index++ {
 		partition := strconv.Itoa(index)
-		if hash := wire.PartitionHash([]byte(partition)); hash/wire.BucketSize == boundary/wire.BucketSize {
+		if hash := wire.HashKey([]byte(partition)); hash/wire.BucketSize == boundary/wire.BucketSize {
 			partitions[hash/(boundary+1)] = partition
 		}
 	}

@@ -25,7 +25,7 @@ var oldValue = []byte("old")
 func (s *scenario) preparePairs(options ...client.WriteOption) *sim.PairReader {
 	s.t.Helper()
 	reader := &sim.PairReader{Cluster: s.Cluster, Key: client.Key{Partition: "p", Sort: "key"}}
-	for wire.PartitionHash([]byte(reader.Key.Partition)) < 3<<62 {
+	for wire.HashKey([]byte(reader.Key.Partition)) < 3<<62 {
 		reader.Key.Partition += "p"
 	}
 	s.TransferLeadership(1, "s0")

@@ -70,8 +70,8 @@ func TestRequestRecordsLastOneDayAndNeverApplyAgain(t *testing.T) {
 		for index := range 4 {
 			partition, timeMs := strconv.Itoa(index), writtenAt.UnixMilli()
 			for requestID, expiryError := range map[string]error{
-				string(wire.NewRequestID(writtenAt, wire.PartitionHash([]byte(partition)))): client.ErrRequestIDExpired,
-				fmt.Sprintf("%08x-%04x-7000-8000-%012x", timeMs>>16, timeMs&0xffff, index):  client.ErrRequestIDExpired,
+				string(wire.NewRequestID(writtenAt, wire.HashKey([]byte(partition)))):      client.ErrRequestIDExpired,
+				fmt.Sprintf("%08x-%04x-7000-8000-%012x", timeMs>>16, timeMs&0xffff, index): client.ErrRequestIDExpired,
 				"opaque-" + partition: client.ErrResultExpired,
 			} {
 				write := identifiedIncrement{client.Key{Partition: partition, Sort: requestID}, requestID, expiryError}

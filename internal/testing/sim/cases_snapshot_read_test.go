@@ -35,7 +35,7 @@ func TestReadDuringSnapshotInstallationProvesNothing(t *testing.T) {
 		reader := s.preparePairs()
 		getDataIndex := func() uint64 {
 			get := &wire.Operation{Type: wire.OpGet, PartitionKey: []byte(reader.Key.Partition), SortKey: []byte(reader.Key.Sort)}
-			hashes := wire.AppendReadHashes(nil, get.RoutingHash(), get)
+			hashes := wire.AppendReadHashes(nil, get)
 			query := &wire.ReadQuery{ShardIds: []uint64{1}, TouchHashCounts: []uint32{uint32(len(hashes))}, TouchHashes: hashes}
 			request, response := &wire.Request{NamespaceId: 1, Operations: []*wire.Operation{get}, ReadQuery: query}, &wire.Response{}
 			s.requireNoError(s.Pool.Get(sim.GetAddress("s2")).Call(t.Context(), wire.Method_METHOD_EXECUTE, request, response))

@@ -24,7 +24,7 @@ var childShardID = wire.GetChildShardID(middleHash)
 // findKey returns the index-th key that the split at middleHash gives to the child, or leaves to the parent.
 func findKey(isInChild bool, index int) client.Key {
 	for serial := 0; ; serial++ {
-		if partition := fmt.Sprintf("key-%d-%d", index, serial); (wire.PartitionHash([]byte(partition)) >= middleHash) == isInChild {
+		if partition := fmt.Sprintf("key-%d-%d", index, serial); (wire.HashKey([]byte(partition)) >= middleHash) == isInChild {
 			return client.Key{Partition: partition}
 		}
 	}

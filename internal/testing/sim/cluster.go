@@ -18,6 +18,7 @@ import (
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/testing/simnet"
 	"github.com/kiwave/kvgate/internal/transport"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
@@ -39,6 +40,8 @@ type Options struct {
 	GatewayCount int
 	// ShardCount counts the data shards, whose IDs start at 1. The default is 2.
 	ShardCount int
+	// Namespace, if set, is created beside "default", and the clients of NewClient use it.
+	Namespace *wire.Namespace
 	// NetworkLatency is one way. The default is 500 µs, with as much NetworkJitter.
 	NetworkLatency, NetworkJitter time.Duration
 	// SyncLatency defaults to 1 ms.
@@ -66,8 +69,10 @@ type Cluster struct {
 
 	t       testing.TB
 	options Options
-	log     *logSink
-	logger  *slog.Logger
+	// namespace is options.Namespace with its ID.
+	namespace *wire.Namespace
+	log       *logSink
+	logger    *slog.Logger
 
 	// mutex guards the fields below and those of every machine. It is never held across a wait.
 	mutex                      sync.Mutex
@@ -112,11 +117,29 @@ func Start(t testing.TB, options Options) *Cluster {
 	if err := controller.Bootstrap(ctx, c.Network.Host(OperatorHost), c.StorageAddresses(), options.ShardCount); err != nil {
 		t.Fatalf("bootstrap: %v", err)
 	}
+	if options.Namespace != nil {
+		config := &wire.ClusterConfig{Namespaces: c.listNamespaces()}
+		request := &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ApplyConfig{ApplyConfig: config}}
+		state, err := controller.Administer(ctx, c.Pool, c.StorageAddresses(), request)
+		if err != nil {
+			t.Fatalf("create namespace=%s: %v", options.Namespace.Name, err)
+		}
+		c.namespace = state.Config.FindNamespace(options.Namespace.Name)
+	}
 	for range options.GatewayCount {
 		c.AddGateway()
 	}
 	c.WaitHealthy(startTimeout)
 	return c
+}
+
+// listNamespaces returns those that Start creates.
+func (c *Cluster) listNamespaces() []*wire.Namespace {
+	namespaces := []*wire.Namespace{{Name: "default"}}
+	if c.options.Namespace != nil {
+		namespaces = append(namespaces, c.options.Namespace)
+	}
+	return namespaces
 }
 
 func (c *Cluster) close() {
@@ -161,6 +184,7 @@ func (c *Cluster) AddGateway() string {
 func (c *Cluster) NewClient(hostName string, configure ...func(*client.Config)) *client.Client {
 	c.t.Helper()
 	config := client.Config{Seeds: getAddresses(c.GatewayNames()), Network: c.Network.Host(hostName)}
+	config.Namespace = c.options.Namespace.GetName()
 	for _, edit := range configure {
 		edit(&config)
 	}

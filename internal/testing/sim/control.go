@@ -131,12 +131,12 @@ func (c *Cluster) FindLeader(shardID uint64) string {
 	return leaderName
 }
 
-// FindShard returns the ID of the shard that owns a partition key.
+// FindShard returns the ID of the shard that owns a partition key in the namespace of NewClient.
 func (c *Cluster) FindShard(partition string) uint64 {
 	c.t.Helper()
 	for _, state := range c.listCachedStates() {
 		for _, shard := range state.GetShards() {
-			if shard.HashRange.Contains(wire.PartitionHash([]byte(partition))) {
+			if shard.HashRange.Contains(c.options.Namespace.GetShardKey().HashPartition([]byte(partition))) {
 				return shard.ShardId
 			}
 		}

@@ -84,7 +84,7 @@ func (f *activeFault) isolateVoterDuringSplit() {
 // lowerShardLimits makes the controller split and swap shards under the clients' light load.
 func (f *activeFault) lowerShardLimits() {
 	config := &wire.ClusterConfig{
-		Namespaces: []*wire.Namespace{{Name: "default"}},
+		Namespaces: f.listNamespaces(),
 		Shards:     &wire.ShardLimits{MaxCallsPerSecond: 5, LoadWindowMs: 3000, MaxCount: maxAutomaticShardCount},
 	}
 	if f.Administer(&wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ApplyConfig{ApplyConfig: config}}) == nil {

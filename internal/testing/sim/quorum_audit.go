@@ -68,7 +68,7 @@ func (p *PairReader) ReadFromEveryPair() (proven []*wire.Result) {
 func (p *PairReader) collectAnswers() (answers []pairAnswer) {
 	get := &wire.Operation{Type: wire.OpGet, PartitionKey: []byte(p.Key.Partition), SortKey: []byte(p.Key.Sort)}
 	query := &wire.ReadQuery{ShardIds: p.ListShardIDs()}
-	hashes := wire.AppendReadHashes(nil, get.RoutingHash(), get)
+	hashes := wire.AppendReadHashes(nil, get)
 	for range query.ShardIds {
 		query.TouchHashCounts, query.TouchHashes = append(query.TouchHashCounts, uint32(len(hashes))), append(query.TouchHashes, hashes...)
 	}
@@ -79,6 +79,9 @@ func (p *PairReader) collectAnswers() (answers []pairAnswer) {
 	for _, name := range p.StorageNames() {
 		group.Go(func() {
 			request, response := &wire.Request{NamespaceId: 1, Operations: []*wire.Operation{get}, ReadQuery: query}, &wire.Response{}
+			if p.namespace != nil {
+				request.NamespaceId, request.ShardKey = p.namespace.Id, p.namespace.ShardKey
+			}
 			if p.Pool.Get(p.GetAdvertisedAddress(name)).Call(ctx, wire.Method_METHOD_EXECUTE, request, response) != nil {
 				return
 			}

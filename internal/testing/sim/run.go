@@ -12,6 +12,7 @@ import (
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/testing/history"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
@@ -52,7 +53,17 @@ type SeedResult struct {
 // RunSeed runs one simulation in a new bubble, which also fails t if a goroutine leaks. It writes
 // schedule.txt and nodes.log to outputDirectory, and the history if t has failed.
 func RunSeed(t *testing.T, seed uint64, outputDirectory string) SeedResult {
+	return runDrawnSeed(t, drawSchedule(seed), outputDirectory)
+}
+
+// RunSeedWithShardKey is RunSeed with the history in a namespace that has a shard key.
+func RunSeedWithShardKey(t *testing.T, seed uint64, outputDirectory string) SeedResult {
 	drawn := drawSchedule(seed)
+	drawn.options.Namespace = &wire.Namespace{Name: "declared", ShardKey: &wire.ShardKey{Separator: "/", Field: 3}}
+	return runDrawnSeed(t, drawn, outputDirectory)
+}
+
+func runDrawnSeed(t *testing.T, drawn *schedule, outputDirectory string) SeedResult {
 	if err := os.WriteFile(filepath.Join(outputDirectory, "schedule.txt"), []byte(drawn.String()), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -74,7 +85,8 @@ func RunSeed(t *testing.T, seed uint64, outputDirectory string) SeedResult {
 	}()
 	synctest.Test(t, func(t *testing.T) {
 		recorder := history.NewRecorder(history.Options{
-			Seed: seed, KeyCount: 36, ThinkTime: 40 * time.Millisecond, LargeValueBytes: 8 << 10, AccurateClocks: !drawn.hasFault("clock_step"),
+			Seed: drawn.options.Seed, KeyCount: 36, ThinkTime: 40 * time.Millisecond, LargeValueBytes: 8 << 10,
+			AccurateClocks: !drawn.hasFault("clock_step"), SharesShardKeys: drawn.options.Namespace.GetShardKey() != nil,
 		})
 		defer func() { recorded = recorder.History() }()
 		result = runSchedule(t, drawn, recorder)

@@ -33,6 +33,7 @@ var (
 	repeatFlag    = flag.Int("sim.repeat", 1, "the runs of each seed")
 	processesFlag = flag.Int("sim.processes", 0, "run each seed in its own process, this many at once; 0 runs them in this process")
 	outputFlag    = flag.String("sim.output", os.TempDir(), "the parent of the directories that failures keep")
+	shardKeyFlag  = flag.Bool("sim.shard-key", false, "record the history in a namespace with a shard key")
 	// childOutputFlag is set by the parent process, which owns the directory.
 	childOutputFlag = flag.String("sim.child-output", "", "internal: run one seed into this directory")
 )
@@ -97,7 +98,8 @@ func runCampaignSeed(t *testing.T, seed uint64, totals *campaignTotals) error {
 	}
 	totals.addResult(seed, result, err)
 	if err != nil {
-		t.Errorf("seed=%d failed: %v\nschedule, logs and history: %s\nrerun: make simulate FIRST_SEED=%d SEEDS=1 REPEAT=20", seed, err, outputDirectory, seed)
+		t.Errorf("seed=%d failed: %v\nschedule, logs and history: %s\nrerun: make simulate FIRST_SEED=%d SEEDS=1 REPEAT=20 SHARD_KEY=%t",
+			seed, err, outputDirectory, seed, *shardKeyFlag)
 		return nil
 	}
 	return os.RemoveAll(outputDirectory)
@@ -109,13 +111,17 @@ func runSeedWithWatchdog(t *testing.T, seed uint64, outputDirectory string) Seed
 		panic(fmt.Sprintf("seed=%d exceeded %v of real time; its logs are in %s", seed, seedWatchdogTimeout, outputDirectory))
 	})
 	defer watchdog.Stop()
+	if *shardKeyFlag {
+		return RunSeedWithShardKey(t, seed, outputDirectory)
+	}
 	return RunSeed(t, seed, outputDirectory)
 }
 
 // runSeedInChild keeps a panic from ending the campaign. One thread is cheapest; every fourth seed has
 // two, for races that need parallelism.
 func runSeedInChild(seed uint64, outputDirectory string) (result SeedResult, err error) {
-	command := exec.Command(os.Args[0], "-test.run=^TestSimulation$", fmt.Sprint("-sim.first-seed=", seed), "-sim.child-output="+outputDirectory)
+	command := exec.Command(os.Args[0], "-test.run=^TestSimulation$", fmt.Sprint("-sim.first-seed=", seed),
+		"-sim.child-output="+outputDirectory, fmt.Sprint("-sim.shard-key=", *shardKeyFlag))
 	command.Env = append(os.Environ(), "GOGC=400", fmt.Sprint("GOMAXPROCS=", 1+seed%4/3))
 	output, err := command.CombinedOutput()
 	if err != nil {
