@@ -102,6 +102,7 @@ func (g *Gateway) start(config GatewayConfig) error {
 		Loops:           config.Loops,
 		Logger:          g.logger,
 	})
+	registerFrameMetrics(config.Registerer, g.server)
 	g.startServing(g.server.Serve, listener)
 	if config.HTTPAddress != "" {
 		if listener, g.httpAddress, err = listen(g.plainNetwork, "http-listen", config.HTTPAddress); err != nil {

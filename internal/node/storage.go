@@ -158,6 +158,7 @@ func (s *Storage) openInstance() error {
 		MaxConnections: maxConnections, ReservedConnections: maxConnections / 4,
 		ResponsePool: instance.node.Limiter().Responses, KeepsSlowPeers: true, Loops: nodeConfig.Loops, Logger: s.logger,
 	})
+	registerFrameMetrics(s.config.Registerer, instance.server)
 	s.current.Store(instance)
 	s.startServing(instance.server.Serve, listener)
 	return nil

@@ -72,6 +72,7 @@ type Server struct {
 	unreserved *unreservedBacklog
 	// recordReserve has recordReserveBytes.
 	recordReserve *quota.Pool
+	frameCounts   frameCounts
 
 	mutex       sync.Mutex
 	isStopping  bool

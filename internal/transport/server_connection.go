@@ -186,6 +186,7 @@ func (c *serverConnection) acceptCall(h header, call *Call) (bool, error) {
 			c.resumedAt = time.Now()
 		}
 	}
+	c.server.frameCounts.countCall(h)
 	isPing := h.kind == kindRequest && h.method == pingMethod
 	c.readProgress.isReported = c.readProgress.isReported || isPing || h.kind == kindOneWay
 	if isPing {
