@@ -72,7 +72,7 @@ func (c *Cluster) issueDefaultToken(ctx context.Context) error {
 	}
 	var access security.TenantAccess
 	if err := c.waitDuringStart(ctx, func() (err error) {
-		access, err = c.Manifest().IssueTokens(ctx, security.DefaultValidity, defaultTenant)
+		access, err = c.Manifest().IssueTokens(ctx, security.DefaultValidity, []string{defaultNamespace}, defaultTenant)
 		return err
 	}); err != nil {
 		return err
@@ -90,9 +90,11 @@ func (m *Manifest) OpenAdminPool() (*transport.Pool, error) {
 	return transport.NewPool(transport.ChannelOptions{Network: credentials.SecureNetwork(transport.TCP)}), nil
 }
 
-// IssueTokens returns a new token of each tenant for the default namespace, once every gateway accepts
+// IssueTokens returns a new token of each tenant for namespaces, once every gateway accepts
 // them. For a cluster without security it returns the zero value.
-func (m *Manifest) IssueTokens(ctx context.Context, validity time.Duration, tenants ...string) (access security.TenantAccess, err error) {
+func (m *Manifest) IssueTokens(
+	ctx context.Context, validity time.Duration, namespaces []string, tenants ...string,
+) (access security.TenantAccess, err error) {
 	if m.Security == (security.Files{}) {
 		return access, nil
 	}
@@ -103,7 +105,7 @@ func (m *Manifest) IssueTokens(ctx context.Context, validity time.Duration, tena
 	defer pool.Close()
 	secrets, change := map[string]string{}, &wire.AccessPolicy{}
 	for _, tenant := range tenants {
-		secret, record := security.NewToken(tenant, []string{defaultNamespace}, time.Now().Add(validity))
+		secret, record := security.NewToken(tenant, namespaces, time.Now().Add(validity))
 		secrets[tenant], change.Tokens = secret, append(change.Tokens, record)
 	}
 	ctx, cancel := context.WithTimeout(ctx, wire.MaxTimeout)

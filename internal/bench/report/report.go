@@ -48,6 +48,9 @@ type Report interface {
 	ListRows() []Row
 }
 
+// FramesPerActionLabel is the label of the row of Measurement.FramesPerAction.
+const FramesPerActionLabel = "frames per action"
+
 // Row is one line of the text summary.
 type Row struct {
 	Label string `json:"label"`
@@ -86,7 +89,7 @@ func (c *Common) ListRows() []Row {
 		{"calls/s", c.CallsPerSecond.String()},
 		{"server CPU per call", c.ServerCPUPerCall.String() + " µs"},
 		{"client CPU per call", c.ClientCPUPerCall.String() + " µs"},
-		{"frames per action", c.FramesPerAction.String()},
+		{FramesPerActionLabel, c.FramesPerAction.String()},
 		{"wrong answers", strconv.FormatInt(c.WrongAnswers, 10)},
 	}
 	for _, violation := range c.WrongAnswerSamples {

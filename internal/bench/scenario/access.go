@@ -2,11 +2,13 @@ package scenario
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/bench/sdktarget"
+	"github.com/kiwave/kvgate/internal/bench/workload"
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/security"
 )
@@ -17,7 +19,9 @@ const tokenValidityMargin = 6 * time.Hour
 // issueTokens returns the zero value unless the cluster is secure. The tokens exist only in this
 // process's memory, and expire after the run.
 func issueTokens(ctx context.Context, spec *Spec, manifest *localcluster.Manifest, tenants ...string) (security.TenantAccess, error) {
-	return manifest.IssueTokens(ctx, spec.Warmup+spec.Duration+tokenValidityMargin, tenants...)
+	// Probes use the default namespace with any workload.
+	namespaces := slices.Compact([]string{workload.DefaultNamespace, spec.Workload.GetNamespace().Name})
+	return manifest.IssueTokens(ctx, spec.Warmup+spec.Duration+tokenValidityMargin, namespaces, tenants...)
 }
 
 func dialTenant(ctx context.Context, spec *Spec, manifest *localcluster.Manifest, tenant string) (*client.Client, error) {
@@ -44,7 +48,7 @@ func (s clientSetup) dialSDK(ctx context.Context) (*sdktarget.Target, error) {
 	return sdktarget.Dial(ctx, sdktarget.Config{
 		Client: client.Config{
 			Seeds: s.manifest.Addresses(localcluster.RoleGateway), ClusterID: uint64(s.manifest.ClusterID), Tenant: s.tenantPrefix,
-			MaxAttempts: s.spec.MaxAttempts, MaxConnectionAge: s.spec.MaxConnectionAge,
+			MaxAttempts: s.spec.MaxAttempts, MaxConnectionAge: s.spec.MaxConnectionAge, Namespace: s.spec.Workload.GetNamespace().Name,
 		},
 		Access: access, ClientCount: s.clientCount, TenantCount: s.tenantCount, Submission: s.spec.Submission,
 	})

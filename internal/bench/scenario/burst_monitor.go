@@ -160,9 +160,14 @@ func (m *fleetMonitor) scrapeCounter(ctx context.Context, address, name string) 
 	if err != nil {
 		return 0, false
 	}
+	return findCounter(body, name)
+}
+
+// findCounter returns the value of the series name, with its labels, in a response of /metrics.
+func findCounter(body []byte, name string) (value float64, found bool) {
 	for line := range strings.SplitSeq(string(body), "\n") {
 		if text, isMatch := strings.CutPrefix(line, name+" "); isMatch {
-			value, err = strconv.ParseFloat(text, 64)
+			value, err := strconv.ParseFloat(text, 64)
 			return value, err == nil
 		}
 	}

@@ -46,12 +46,13 @@ func (b *testbed) separateShards(ctx context.Context) (isUndisturbed, hasDisturb
 		return nil, nil, fmt.Errorf("burst.disturbance.separate_shards=true needs a shard that a disturbed node leads and a shard without "+
 			"a replica on one; they lead %d shards and hold %d replicas", len(led), len(replicated))
 	}
-	return func(partition string) bool { return !containsPartition(merged, partition) },
-		func(partition string) bool { return containsPartition(led, partition) }, nil
+	shardKey := b.spec.Workload.GetNamespace().ShardKey
+	return func(partition string) bool { return !containsPartition(merged, shardKey, partition) },
+		func(partition string) bool { return containsPartition(led, shardKey, partition) }, nil
 }
 
-func containsPartition(ranges []*wire.HashRange, partition string) bool {
-	hash := wire.HashKey([]byte(partition))
+func containsPartition(ranges []*wire.HashRange, shardKey *wire.ShardKey, partition string) bool {
+	hash := shardKey.HashPartition([]byte(partition))
 	return slices.ContainsFunc(ranges, func(hashRange *wire.HashRange) bool { return hashRange.Contains(hash) })
 }
 

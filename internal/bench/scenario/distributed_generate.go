@@ -61,7 +61,7 @@ func Generate(ctx context.Context, spec *Spec, options GenerateOptions) error {
 			GeneratorCount: options.Count, StartUnixMs: options.Start.UnixMilli(),
 		},
 		Plan: *spec.buildPlan(), Index: options.Index, Progress: options.Progress,
-		Client:   client.Config{Seeds: options.Seeds, Tenant: "kvbench-"},
+		Client:   client.Config{Seeds: options.Seeds, Tenant: "kvbench-", Namespace: spec.Workload.GetNamespace().Name},
 		Observer: distributed.Observer{Addresses: options.AdminAddresses, Credentials: credentials},
 	}
 	if err := options.Security.ConfigureClient(&generator.Client); err != nil {

@@ -38,6 +38,9 @@ func runDistributed(ctx context.Context, env *environment) (_ report.Report, err
 	if err != nil {
 		return nil, err
 	}
+	if err := cluster.createNamespace(ctx, env.spec); err != nil {
+		return nil, err
+	}
 	manifest, err := localcluster.ReadManifest(cluster.manifestPath)
 	if err != nil {
 		return nil, err

@@ -44,7 +44,9 @@ type faultsRun struct {
 
 // runFaults keeps its directory if the run fails.
 func runFaults(ctx context.Context, env *environment) (result report.Report, err error) {
-	run := &faultsRun{recorder: history.NewRecorder(history.Options{Seed: env.Seed, ThinkTime: env.spec.Faults.ThinkTime, AccurateClocks: true})}
+	run := &faultsRun{recorder: history.NewRecorder(history.Options{
+		Seed: env.Seed, ThinkTime: env.spec.Faults.ThinkTime, AccurateClocks: true, SharesShardKeys: env.spec.Workload.IsDeclared,
+	})}
 	if run.directory, err = makeRunDirectory(env.DataDir); err != nil {
 		return nil, err
 	}
@@ -137,7 +139,7 @@ func (r *faultsRun) injectUnderLoad(ctx context.Context, injector *fault.Injecto
 	var group sync.WaitGroup
 	clientCtx, stopClients := context.WithCancel(ctx)
 	for index := range r.spec.Faults.HistoryClients {
-		group.Go(func() { r.recorder.RunClient(clientCtx, clients[index%len(clients)], index) })
+		group.Go(func() { r.recorder.RunClient(clientCtx, r.selectNamespace(clients[index%len(clients)]), index) })
 	}
 	var faultErr error
 	var isFinished atomic.Bool
@@ -196,7 +198,7 @@ func (r *faultsRun) checkHistory(ctx context.Context, kv *client.Client, isCompl
 	r.printProgress("checking %d operations", r.recorder.OperationCount())
 	ctx, cancel := context.WithTimeout(ctx, r.spec.Faults.ReplicationTimeout)
 	defer cancel()
-	err := r.recorder.Settle(ctx, kv)
+	err := r.recorder.Settle(ctx, r.selectNamespace(kv))
 	verdict := history.Check(r.recorder.History())
 	r.result.CheckedOperations, r.result.Violations = verdict.CheckedOperations, len(verdict.Violations)
 	r.result.WrongAnswers += int64(r.result.Violations)

@@ -16,7 +16,7 @@ import (
 // a power loss.
 func recordHistory(ctx context.Context, bed *testbed) (report.Report, error) {
 	run := &faultsRun{testbed: bed, result: &faultsReport{}, recorder: history.NewRecorder(history.Options{
-		Seed: bed.Seed, ThinkTime: bed.spec.Faults.ThinkTime,
+		Seed: bed.Seed, ThinkTime: bed.spec.Faults.ThinkTime, SharesShardKeys: bed.spec.Workload.IsDeclared,
 	})}
 	manifest, err := localcluster.ReadManifest(bed.cluster.manifestPath)
 	if err != nil {
@@ -32,7 +32,7 @@ func recordHistory(ctx context.Context, bed *testbed) (report.Report, error) {
 	defer cancel()
 	var clients sync.WaitGroup
 	for index := range bed.spec.Faults.HistoryClients {
-		clients.Go(func() { run.recorder.RunClient(clientCtx, kv, index) })
+		clients.Go(func() { run.recorder.RunClient(clientCtx, run.selectNamespace(kv), index) })
 	}
 	measured, err := bed.measureLoad(ctx, offering{label: "history", schedule: load.Schedule{{Rate: bed.spec.Rate, Duration: bed.spec.Duration}}})
 	cancel()

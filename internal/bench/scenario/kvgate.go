@@ -46,6 +46,9 @@ func onKvgateThrough(experiment experiment, dial dialFunc) func(context.Context,
 				return nil, err
 			}
 		}
+		if err := cluster.createNamespace(ctx, env.spec); err != nil {
+			return nil, err
+		}
 		store, err := dial(ctx, cluster, env.spec)
 		if err != nil {
 			return nil, err

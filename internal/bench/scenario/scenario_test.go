@@ -80,7 +80,7 @@ func TestSteadyReportsCommonFields(t *testing.T) {
 		fields := encodeReport(t, result)
 		for name, bounds := range map[string][2]float64{
 			"wrong_answers": {0, 0}, "calls_per_second": {35, 45}, "action_p50_ms": {2, 2.02}, "action_p99_ms": {2, 4},
-			"server_cpu_us_per_call": {0, 0}, "frames_per_action": {1, 1},
+			"server_cpu_us_per_call": {0, 0}, "client_requests_per_action": {1, 1},
 		} {
 			if value, ok := fields[name].(float64); !ok || value < bounds[0] || value > bounds[1] {
 				t.Errorf("%s=%v, expected %v", name, fields[name], bounds)

@@ -147,7 +147,10 @@ func (s *Spec) Validate() error {
 	if err := yamlfile.CheckRanges(s); err != nil {
 		return err
 	}
-	errs := []error{s.Workload.Validate(), s.Cluster.validateCPUs(), s.validateBurst(), s.validateSoak(), s.validatePeers(), s.validateRedis(), s.validateDistributed(), s.Width.Validate(), s.Faults.validateKinds()}
+	errs := []error{
+		s.Workload.Validate(), s.Cluster.validateCPUs(), s.validateBurst(), s.validateSoak(), s.validatePeers(), s.validateRedis(),
+		s.validateDistributed(), s.Width.Validate(), s.Faults.validateKinds(), s.validateNamespace(),
+	}
 	if _, exists := kinds[s.Kind]; !exists {
 		errs = append(errs, fmt.Errorf("kind=%q must be one of %s", s.Kind, strings.Join(slices.Sorted(maps.Keys(kinds)), ", ")))
 	}

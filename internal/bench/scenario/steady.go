@@ -15,11 +15,13 @@ func runSteady(ctx context.Context, bed *testbed) (report.Report, error) {
 	if err := bed.warmUp(ctx, spec.Rate); err != nil {
 		return nil, err
 	}
+	frames := bed.startFrameMeter(ctx)
 	measured, err := bed.measureLoad(ctx, offering{label: "steady", schedule: load.Schedule{{Rate: spec.Rate, Duration: spec.Duration}}})
 	if err != nil {
 		return nil, err
 	}
-	result := measured.buildReport()
+	result := steadyReport{Common: measured.buildReport()}
+	frames.finishReport(ctx, &result)
 	if result.Succeeded == 0 {
 		return &result, fmt.Errorf("none of %d offered actions succeeded", result.Offered)
 	}

@@ -24,7 +24,7 @@ func TestDrawsFollowTheWeights(t *testing.T) {
 
 func TestKeyListFormatsEveryIndex(t *testing.T) {
 	for _, count := range []int{1, 10, 1001} {
-		keys := newKeyList("run/shared/", count)
+		keys := newKeyList("run/shared/", 0, count)
 		for index := range count {
 			if key, expected := keys.getKey(index), "run/shared/"+strconv.Itoa(index); key != expected {
 				t.Fatalf("key=%q, expected %q", key, expected)

@@ -41,6 +41,8 @@ type Spec struct {
 	Shared                    SharedSpec   `yaml:"shared"`
 	Flags                     FlagsSpec    `yaml:"flags"`
 	MinDataToMemoryRatio      float64      `yaml:"min_data_to_memory_ratio" range:"0,1000"`
+	// IsDeclared selects the namespace of GetNamespace, and changes no call or key.
+	IsDeclared bool `yaml:"declared"`
 }
 
 // TenantsSpec selects the tenants of an action. With Count 0, the user selects the client.

@@ -42,23 +42,24 @@ type table struct {
 	sortKeys   []string
 }
 
-// keyList holds a prefix followed by each index, at a fixed stride in one string. So the garbage collector
+// keyList holds a prefix followed by consecutive numbers, at a fixed stride in one string. So the garbage collector
 // has nothing to scan, and finding a key reads no memory.
 type keyList struct {
 	text                     string
 	prefixBytes, strideBytes int
+	firstNumber              int
 	// isFixedWidth is true if every key fills its stride.
 	isFixedWidth bool
 }
 
-func newKeyList(prefix string, count int) keyList {
-	strideBytes := len(prefix) + len(strconv.Itoa(count))
+func newKeyList(prefix string, firstNumber, count int) keyList {
+	strideBytes := len(prefix) + len(strconv.Itoa(firstNumber+count))
 	var text strings.Builder
 	text.Grow(count * strideBytes)
 	for index := range count {
-		fmt.Fprintf(&text, "%s%-*d", prefix, strideBytes-len(prefix), index)
+		fmt.Fprintf(&text, "%s%-*d", prefix, strideBytes-len(prefix), firstNumber+index)
 	}
-	return keyList{text: text.String(), prefixBytes: len(prefix), strideBytes: strideBytes}
+	return keyList{text: text.String(), prefixBytes: len(prefix), strideBytes: strideBytes, firstNumber: firstNumber}
 }
 
 // newFilteredKeyList returns the first count keys with prefix that accept returns true for.
@@ -79,7 +80,7 @@ func (l *keyList) getKey(index int) string {
 		return l.text[index*l.strideBytes:][:l.strideBytes]
 	}
 	sizeBytes := l.prefixBytes + 1
-	for limit := 10; limit <= index; limit *= 10 {
+	for limit := 10; limit <= l.firstNumber+index; limit *= 10 {
 		sizeBytes++
 	}
 	return l.text[index*l.strideBytes:][:sizeBytes]
@@ -142,7 +143,7 @@ func (s *Spec) listWrites() []operation {
 }
 
 // formatKeys builds every key string once, so that generating a call formats nothing.
-func (t *table) formatKeys(keyPrefix string, userCount int, acceptPartition func(string) bool) {
+func (t *table) formatKeys(keyPrefix string, firstUser, userCount int, acceptPartition func(string) bool) {
 	partitionCount, sortKeyCount := userCount, t.keyCount
 	switch t.id {
 	case sharedTable:
@@ -151,7 +152,7 @@ func (t *table) formatKeys(keyPrefix string, userCount int, acceptPartition func
 		partitionCount = 1
 	}
 	if prefix := keyPrefix + "/" + t.partitionName + "/"; acceptPartition == nil {
-		t.partitions = newKeyList(prefix, partitionCount)
+		t.partitions = newKeyList(prefix, firstUser, partitionCount)
 	} else {
 		t.partitions = newFilteredKeyList(prefix, partitionCount, acceptPartition)
 	}

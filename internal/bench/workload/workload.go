@@ -67,13 +67,15 @@ func NewPart(spec Spec, keyPrefix string, seed uint64, part Part) (*Workload, er
 	}
 	largestValueBytes := 0
 	for index := range w.tables {
-		tablePrefix := keyPrefix
+		tablePrefix, firstUser := keyPrefix, 0
 		if part.Count > 1 && w.tables[index].isGlobal() {
 			w.tables[index].class = check.Constant
 		} else if part.Count > 1 {
 			tablePrefix += "-" + strconv.Itoa(part.Index)
+			// The number alone is the shard key, so the parts must not share it.
+			firstUser = part.Index * spec.Users
 		}
-		w.tables[index].formatKeys(tablePrefix, spec.Users, part.AcceptPartition)
+		w.tables[index].formatKeys(tablePrefix, firstUser, spec.Users, part.AcceptPartition)
 		largestValueBytes = max(largestValueBytes, w.tables[index].size.getMaxSize())
 	}
 	w.checker = check.New(check.Config{

@@ -55,3 +55,6 @@ flags:
   updates_per_second: 0
 
 min_data_to_memory_ratio: 0
+
+# Whether the keys are in the namespace kvbench-declared, whose shard key is the user, instead of default.
+declared: false

@@ -1,0 +1,15 @@
+package workload
+
+import "github.com/kiwave/kvgate/internal/wire"
+
+// DefaultNamespace is the namespace of a workload that is not declared.
+const DefaultNamespace = "default"
+
+// GetNamespace returns the definition of the workload's namespace. A partition key is a prefix, a table and a number,
+// which is the user's unless the table is global.
+func (s *Spec) GetNamespace() *wire.Namespace {
+	if !s.IsDeclared {
+		return &wire.Namespace{Name: DefaultNamespace}
+	}
+	return &wire.Namespace{Name: "kvbench-declared", ShardKey: &wire.ShardKey{Separator: "/", Field: 3}}
+}
