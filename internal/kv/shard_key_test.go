@@ -88,7 +88,7 @@ func TestEachPartitionOfAShardKeyHasItsOwnRequestRecords(t *testing.T) {
 
 func TestPurgeSparesTheOtherPartitionsOfAShardKey(t *testing.T) {
 	runOnPartitionPairs(t, func(t *testing.T, f *fixture, first, second string) {
-		erased, kept := f.writeValuesToRecords(first, secret, 0), f.writeValuesToRecords(second, "kept", 0)
+		erased, kept := f.writeValuesToRecords(first, secret, 0), f.writeValuesToRecords(second, "kept", 10)
 		f.apply(newPut(first, "row", secret), newPut(second, "row", "kept"), newPurge(first))
 		fromSnapshot := newEmptyFixture(t)
 		fromSnapshot.namespace = f.namespace

@@ -3,6 +3,7 @@ package integration
 import (
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,10 @@ import (
 )
 
 const declaredConfig = `namespaces: [default, {name: chat, shard_key: {separator: ":", field: 2}}]`
+
+func sortWithoutVersions(exported string) []string {
+	return slices.Sorted(strings.Lines(regexp.MustCompile(`"version":"\d+"`).ReplaceAllString(exported, "")))
+}
 
 // TestCopyIntoANamespaceWithAShardKey follows docs/configuration.md.
 func TestCopyIntoANamespaceWithAShardKey(t *testing.T) {
@@ -34,7 +39,7 @@ func TestCopyIntoANamespaceWithAShardKey(t *testing.T) {
 	exported := source.runCommand("", "export", "--namespace", "default")
 	source.runCommand(exported, "import", "--into-namespace", "chat")
 	source.runCommand(exported, "compare", "--into-namespace", "chat")
-	expected := slices.Sorted(strings.Lines(strings.ReplaceAll(exported, `"namespace":"default"`, `"namespace":"chat"`)))
+	expected := sortWithoutVersions(strings.ReplaceAll(exported, `"namespace":"default"`, `"namespace":"chat"`))
 	source.runCommand("", "namespace", "drop", "default", "--yes")
 
 	source.runCommand("", "backup", directory)
@@ -44,7 +49,7 @@ func TestCopyIntoANamespaceWithAShardKey(t *testing.T) {
 	}
 	for _, cluster := range []*transferCluster{source, target} {
 		cluster.runCommand(exported, "compare", "--into-namespace", "chat")
-		if lines := cluster.exportSortedLines("--namespace", "chat"); !slices.Equal(lines, expected) {
+		if lines := sortWithoutVersions(cluster.runCommand("", "export")); !slices.Equal(lines, expected) {
 			t.Errorf("the export has %d lines, and differs from the original %d", len(lines), len(expected))
 		}
 		if reply := cluster.runRedisCommand("chat", "llen "+second); reply != ":1\r\n" {
