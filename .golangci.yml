@@ -43,7 +43,7 @@ linters:
         below-kv:
           files: ["**/internal/kv/*/**", "!$test"]
           list-mode: lax
-          allow: [github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/kv/layout]
+          allow: [github.com/kiwave/kvgate/internal/background, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/kv/layout]
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: the cache and the engine know neither each other nor the protocol

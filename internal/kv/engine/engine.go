@@ -22,6 +22,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kiwave/kvgate/internal/background"
 )
 
 // ErrClosed is returned by calls on a closed Engine.
@@ -32,6 +34,7 @@ type Controls interface {
 	Flush() error
 	FlushContext(ctx context.Context) error
 	AdvancePacing(now time.Duration) (debtRatio float64)
+	GetBackgroundQueue() *background.Queue
 	HasBacklog() bool
 	IsFlushBlocked() bool
 	WritePressure() string
@@ -52,6 +55,7 @@ type Engine struct {
 	deletions     *deletionMeter
 	snapshots     snapshotSet
 	buffers       *writeBuffers
+	queue         background.Queue
 	// markedUnpinnedBytes is getUnpinnedBytes at the last markUnpinnedTables, or nil before the first.
 	markedUnpinnedBytes atomic.Pointer[uint64]
 
@@ -123,6 +127,9 @@ func isUnmarkedDamage(err error) bool {
 		// A table has another size than the manifest says. The error has no type.
 		strings.Contains(err.Error(), "object size mismatch")
 }
+
+// GetBackgroundQueue returns the queue that drains the write buffers, for the owner's other deferred work.
+func (e *Engine) GetBackgroundQueue() *background.Queue { return &e.queue }
 
 // DB returns the database, for reads and manual compactions. Writes go through Commit or Ingest.
 func (e *Engine) DB() *pebble.DB { return e.db }

@@ -1,4 +1,4 @@
-package engine
+package background
 
 import "golang.org/x/sys/unix"
 
