@@ -45,6 +45,7 @@ func addStateToChecksum(digest *xxhash.Digest, state *wire.ShardState) error {
 	}
 	replicated := copyState(state)
 	replicated.Shard, replicated.RequestIdEndMs, replicated.IsCorrupt, replicated.PendingReconfiguration = nil, 0, false, nil
+	replicated.RowChecksumCursor = nil
 	replicated.DropCursor = nil
 	// The encoding is deterministic, because a ShardState contains no map.
 	encoded, err := replicated.MarshalVT()

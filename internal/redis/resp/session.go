@@ -9,6 +9,7 @@ import (
 	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/resp3"
 )
 
 const (
@@ -117,6 +118,7 @@ func (s *session) resetSettings() {
 	s.updateClientTimeout()
 	s.setAuthenticated(s.server.options.CheckPassword == nil)
 	s.endTransaction()
+	s.watched.clearWatches()
 	s.refusedStates, s.settings.ordersByPartition = 0, s.server.options.OrdersByPartition
 	s.enterScope(actionScope{}, s.settings.ordersByPartition)
 }
@@ -249,7 +251,7 @@ func (s *session) reply(encoded []byte) {
 }
 
 func (s *session) replyError(format string, arguments ...any) {
-	s.reply(encodeError(format, arguments...))
+	s.reply(resp3.EncodeError(format, arguments...))
 }
 
 func (s *session) fail(err error) {
@@ -300,6 +302,7 @@ func (s *session) finish(cause error) {
 		s.refuseRestOfPipeline()
 	}
 	s.endTransaction()
+	s.watched.clearWatches()
 	s.pipeline.unresolved.memory.releaseAll()
 	s.input.release()
 	s.reader.charge.Release()
