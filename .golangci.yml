@@ -36,10 +36,10 @@ linters:
         kv:
           files: ["**/internal/kv/*.go", "!$test"]
           list-mode: lax
-          allow: [github.com/kiwave/kvgate/internal/kv, github.com/kiwave/kvgate/internal/redis/rediscmd, github.com/kiwave/kvgate/internal/wire]
+          allow: [github.com/kiwave/kvgate/internal/background, github.com/kiwave/kvgate/internal/kv, github.com/kiwave/kvgate/internal/redis/rediscmd, github.com/kiwave/kvgate/internal/wire]
           deny:
             - pkg: github.com/kiwave/kvgate
-              desc: the state machine imports only its subpackages, rediscmd and wire
+              desc: the state machine imports only its subpackages, background, rediscmd and wire
         below-kv:
           files: ["**/internal/kv/*/**", "!$test"]
           list-mode: lax

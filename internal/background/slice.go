@@ -1,11 +1,11 @@
 // Package background runs the work of a storage node for which no request waits: follower applies, drains of write
 // buffers, flushes, compactions and sweeps. Neither the Go scheduler nor an unprivileged thread has a priority that
-// can be lowered and raised again, so such work runs in short slices and gives up its CPU between them
+// can be lowered and raised again, so such work runs in short slices and offers its CPU to other threads between them
 // (journal/background-work.md).
 //
 // Invariants:
 //   - A slice ends at its work's first check after SliceTime, so a request waits about that long for a CPU.
-//   - Work that falls behind is not this package's concern: its owner then runs it without yielding.
+//   - Yielding slows no work by more than a fixed factor, however busy the CPUs are.
 package background
 
 import "time"
@@ -13,15 +13,16 @@ import "time"
 const (
 	// SliceTime is how long background work keeps a CPU.
 	SliceTime = 250 * time.Microsecond
-	// maxYieldTime bounds the wait for an idle CPU between two slices.
-	maxYieldTime = 8 * SliceTime
-	// minSwitchTime is the shortest yield during which another thread has run.
-	minSwitchTime = 20 * time.Microsecond
+	// yieldTimePerSlice bounds the mean time of the yields, so the work keeps a quarter of its speed.
+	yieldTimePerSlice = 3 * SliceTime
+	// maxYieldDebt is how far the yields may exceed that mean. It spans a peak of requests.
+	maxYieldDebt = 10 * time.Millisecond
 )
 
-// A Slice is one period of background work on one goroutine. A nil Slice never ends.
+// A Slice is the current period of background work on one goroutine. A nil Slice never ends.
 type Slice struct {
 	startedAt time.Time
+	yieldDebt time.Duration
 }
 
 // IsUsedUp reports whether the work must yield. That is true of the zero value.
@@ -29,18 +30,19 @@ func (s *Slice) IsUsedUp() bool {
 	return s != nil && time.Since(s.startedAt) >= SliceTime
 }
 
-// YieldIfUsedUp starts the next slice once no other thread waits for this CPU. The caller must hold no lock.
+// YieldIfUsedUp starts the next slice after the threads that wait for this CPU. No request may wait for the caller.
 func (s *Slice) YieldIfUsedUp() {
-	if !s.IsUsedUp() {
-		return
+	if s.IsUsedUp() {
+		s.startNext(yieldCPU)
 	}
+}
+
+func (s *Slice) startNext(yield func()) {
 	s.startedAt = time.Now()
-	for deadline := s.startedAt.Add(maxYieldTime); ; {
-		yieldedAt := s.startedAt
-		yieldCPU()
-		s.startedAt = time.Now()
-		if s.startedAt.Sub(yieldedAt) < minSwitchTime || s.startedAt.After(deadline) {
-			return
-		}
+	if s.yieldDebt = max(s.yieldDebt-yieldTimePerSlice, 0); s.yieldDebt < maxYieldDebt {
+		yield()
+		yieldTime := time.Since(s.startedAt)
+		s.startedAt = s.startedAt.Add(yieldTime)
+		s.yieldDebt += yieldTime
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kiwave/kvgate/internal/background"
 	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/kv/layout"
 )
@@ -38,7 +39,9 @@ func (sh *Shard) FindExpired(cursor []byte, maxRows int) (keys [][]byte, next []
 	}
 	rows, filter := view{db: sh.store.db}, deadRowFilter{reader: sh.store.db, state: state}
 	var filterErr error
+	var slice background.Slice
 	next, err = rows.visitRows(lower, upper, max(maxRows, 1), limitVisitedBytes(func(key []byte, stored layout.Row) {
+		slice.YieldIfUsedUp()
 		if isDead, err := filter.isDead(key, stored); err != nil {
 			filterErr = err
 		} else if isDead {

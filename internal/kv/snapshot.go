@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kiwave/kvgate/internal/background"
 	"github.com/kiwave/kvgate/internal/kv/engine"
 	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -77,11 +78,13 @@ func (s *Snapshot) Checksum(ctx context.Context) (uint64, error) {
 	if err := addStateToChecksum(digest, s.state); err != nil {
 		return 0, err
 	}
+	var slice background.Slice
 	for position := (snapshotPosition{}); !position.isStarted || len(position.segments) > 0; {
 		if err := ctx.Err(); err != nil {
 			return 0, err
 		}
 		err := s.visitEntries(&position, checksumStepBytes, func(key, value []byte) error {
+			slice.YieldIfUsedUp()
 			return addEntryToChecksum(digest, key, value)
 		})
 		if err != nil {
