@@ -1,11 +1,14 @@
 package engine
 
 import (
+	"encoding/binary"
 	"testing"
 	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kiwave/kvgate/internal/background"
 )
 
 // A drain is held after it has sealed its list, and before Pebble shows the write.
@@ -30,5 +33,23 @@ func TestWriteStaysVisibleDuringItsDrain(t *testing.T) {
 		close(resume)
 		requireNoError(t, <-drainErrors)
 		requireNoError(t, <-drainErrors)
+	})
+}
+
+func TestBufferIsDrainedOnceItHoldsASliceOfWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, err := Open("db", Options{FS: vfs.NewMem()})
+		requireNoError(t, err)
+		defer func() { requireNoError(t, e.Close()) }()
+		const writesPerSlice, sliceCount = uint64(background.SliceTime / drainTimePerWrite), 4
+		buffer := e.NewWriteBuffer()
+		for index := range sliceCount * writesPerSlice {
+			key := binary.BigEndian.AppendUint64(nil, index)
+			requireNoError(t, buffer.Commit(func(list *WriteList) { list.AddWrite(index, key, nil, key) }, func(*pebble.Batch) error { return nil }))
+			synctest.Wait()
+		}
+		if drainCount := buffer.CountDrains(); drainCount != sliceCount {
+			t.Errorf("drain_count=%d, expected %d", drainCount, sliceCount)
+		}
 	})
 }

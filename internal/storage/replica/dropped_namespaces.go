@@ -27,13 +27,5 @@ func (r *Replica) DeleteDroppedKeys(maxBytes int) (keyCount int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	var deleteErr error
-	if err := r.runTask(func() {
-		if !r.isDestroyed() && r.shard.Load() == shard {
-			deleteErr = shard.DeleteDroppedKeys(found)
-		}
-	}); err != nil {
-		return 0, err
-	}
-	return found.Count(), deleteErr
+	return found.Count(), r.runShardTask(shard, func() error { return shard.DeleteDroppedKeys(found) })
 }

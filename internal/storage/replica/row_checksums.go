@@ -40,13 +40,5 @@ func (r *Replica) addRowChecksums() (sizeBytes int, err error) {
 	if err != nil || step == nil {
 		return 0, err
 	}
-	var addErr error
-	if err := r.runTask(func() {
-		if !r.isDestroyed() && r.shard.Load() == shard {
-			addErr = shard.AddRowChecksums(step)
-		}
-	}); err != nil {
-		return 0, err
-	}
-	return step.SizeBytes, addErr
+	return step.SizeBytes, r.runShardTask(shard, func() error { return shard.AddRowChecksums(step) })
 }
