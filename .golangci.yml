@@ -119,6 +119,7 @@ linters:
           files: ["**/internal/storage/replica/**", "**/internal/storage/snapshot/**", "!$test"]
           list-mode: lax
           allow:
+            - github.com/kiwave/kvgate/internal/background
             - github.com/kiwave/kvgate/internal/health
             - github.com/kiwave/kvgate/internal/kv
             - github.com/kiwave/kvgate/internal/raftlog

@@ -14,7 +14,7 @@ func TestSliceEndsAfterSliceTime(t *testing.T) {
 		if time.Sleep(SliceTime - 1); slice.IsUsedUp() {
 			t.Error("the slice is used up before SliceTime")
 		}
-		if time.Sleep(1); !slice.IsUsedUp() {
+		if time.Sleep(time.Nanosecond); !slice.IsUsedUp() {
 			t.Error("the slice is not used up after SliceTime")
 		}
 		if (*Slice)(nil).IsUsedUp() {

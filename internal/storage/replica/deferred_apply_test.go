@@ -114,7 +114,7 @@ func TestWorkerAppliesWhenTheBackgroundQueueIsBehind(t *testing.T) {
 		time.Sleep(activeTickInterval - 1)
 		follower.processInbox(false)
 		requireAppliedCount(t, follower, 0)
-		time.Sleep(1)
+		time.Sleep(time.Nanosecond)
 		follower.processInbox(false)
 		requireAppliedCount(t, follower, 3)
 	})
