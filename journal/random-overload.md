@@ -33,6 +33,8 @@ gateways' concurrency would omit them, so the scenario would be less strict.
 - In seed 1 the baseline's p99 was 246 ms, because storage was busy in its first seconds. Any latency after the burst then counted as a
   recovery. A baseline above the capacity's own limit of 100 ms now makes the run invalid. The run also waits for idle storage after the
   source's search; that its compactions were the cause is a guess.
+- Seed 17 drew 53 writes in Redis pipelines. They took about 100 ms without any load, so the search found no capacity and the run
+  ended with an error. A Redis action now has at most 16 writes. That bound comes from kvgate's latency, unlike the other ranges.
 - A capacity from 2 s trials is confirmed for 8 s, since a baseline of 85% leaves little room for an overestimate.
 
 A capacity that is too low is not detected. The burst may then overload nothing, which shows as a goodput far above 1 (5.35 in seed 12).
@@ -65,11 +67,20 @@ On 6 CPUs that other clusters also used, so these are only leads. Seeds 1 and 2 
 | 6 | SDK; SDK, 326 gets; paused node | 0 s | 0.74 | 1.18 | 98.9% | 0 | 0 | 15 / - ms | 12.5 s | Miss |
 | 7 | SDK; HTTP, 3 gets; paused gateway | 0 s | 0.93 | 0.87 | (100%) | 0 | 0 | - / 172 ms | 3.4 s | Invalid: source lag |
 
+On 4 CPUs, one each for storage, the gateways and sidecars, the baseline and the burst:
+
+| Seed | Baseline; burst; fault | Recovery | Late | Goodput | Others | Broken | Timeouts | Refusal p99, SDK / other | Steal | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 17 | Redis, capacity of 7 actions/s; SDK; delay | 0 s | 1.23 | 1.00 | (100%) | 0 | 0 | 12 / - ms | 41 s | Miss |
+| 18 | HTTP; HTTP, 2 idle connections, 6 attempts; paused node | 18.5 s | 3.43 | 0.40 | 70% | 95% | 96% | - / 889 ms | 13 s | Invalid: source lag |
+| 19 | HTTP; Redis, 192 calls; paused node | 1.5 s | 1.06 | 1.43 | 100%, p99 4.1 times | 0 | 0 | - / 9.3 ms | 45 s | Miss |
+| 20 | SDK; HTTP, 36 KB values; paused gateway | 0.5 s | 0.65 | 1.56 | (86%) | 0 | 0 | 37 / 148 ms | 13 s | Miss |
+
 The misses fall into four groups. None was profiled.
 
-- **Connection churn** (3, 13, 14, 15). Small pools and timeouts close HTTP connections, and every tenant fails. In seed 3 nothing was refused,
+- **Connection churn** (3, 13, 14, 15, 18). Small pools and timeouts close HTTP connections, and every tenant fails. In seed 3 nothing was refused,
   and almost nothing succeeded for 28 s after the burst.
 - **Short deadlines** (2, 16) end in timeouts instead of refusals.
-- **Wide or large reads** (1, 4, 5, 6) get other tenants refused or slowed.
+- **Wide or large reads** (1, 4, 5, 6, 19, 20) get other tenants refused or slowed, or are refused late.
 - **Shedding outlasts its cause** (1, 2). In seed 2, before the burst, a stall of 50 ms made the SDK shed over 95% of the actions for 0.75 s,
   while the gateways were nearly idle.

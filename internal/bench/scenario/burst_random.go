@@ -10,8 +10,8 @@ import (
 	"github.com/kiwave/kvgate/internal/bench/sdktarget"
 )
 
-// The ranges in this file come from what clients do, never from what kvgate can handle. The only combinations that
-// are excluded are those whose targets no store could meet; journal/random-overload.md lists them.
+// The ranges come from what clients do, and must not be narrowed to make a seed pass. A combination is excluded only
+// if it has no capacity or no store could meet its targets; journal/random-overload.md lists those.
 
 const (
 	minBaselineLoad, maxBaselineLoad = 0.4, 0.85

@@ -9,6 +9,8 @@ import (
 const (
 	// maxActionBytes keeps an unloaded action well within search.max_action_p99.
 	maxActionBytes = 1 << 20
+	// maxRedisWrites does the same for pipelines, whose writes must take effect in order.
+	maxRedisWrites = 16
 	// maxDrawnDataBytes keeps the preload at a few seconds.
 	maxDrawnDataBytes = 32 << 20
 )
@@ -28,6 +30,9 @@ func (d drawer) drawWorkload(clientKind string) (workload.Spec, error) {
 	action.Stages = d.drawCount(1, min(callCount, 20))
 	action.WriteStages = 1 + d.IntN(min(action.Stages, 4))
 	action.Writes = math.Round(float64(callCount) * drawOneOf(d, 0, 0.02, 0.05, 0.05, 0.2, 0.5))
+	if clientKind == redisClientKind {
+		action.Writes = min(action.Writes, maxRedisWrites)
+	}
 	action.Gets = float64(callCount) - action.Writes
 	spec.Shared.ZipfExponent = drawOneOf(d, 0, 0.99, 1.2)
 	if clientKind != redisClientKind && d.drawBool(0.2) {
