@@ -35,6 +35,26 @@ On three real nodes, 1,000 purges in one batch took 49 ms among 900,000 records.
 
 The order of a result and a mark comes from the shard's key version, which splits inherit. A backup has no marks, since it has the results already redacted.
 
+## Removing the rows from the tables
+
+At first each purge had its hash compacted within a minute. A compaction rewrites whole tables, and hashes are uniform, so a few purges reach every table.
+On a real node with 1 GB, 2 purges a second for 130 s deleted 13 MB and wrote 2,982 MB. Plain deletes at that rate wrote under 1 MB in 40 s.
+
+| Option | Drawback |
+| --- | --- |
+| Pause between compactions | The backlog has no bound, so the erasure has no deadline |
+| Compact all purges once a day | One rewrite of the store, in one burst |
+| Give each 1/24 of the hashes its own hour | A row stays for up to a day |
+
+The last was built. The bound on the whole erasure stays, since the Raft log has the same bytes for a day. The same run then wrote under 1 MB, since no hour ended in it, and the day's cost is about one rewrite
+of the rows at any rate of purges. Requests with less than a table between them share a compaction, because new flushes would make each rewrite the same tables.
+
+Two cases left the bytes behind although the compaction had run:
+
+- A range delete skips the expired rows that a scan has passed, and a compaction drops only what has a tombstone. A purge now deletes those too.
+- A compaction during a backup or a checksum keeps the row for that snapshot, and puts it into the last level with its tombstone, where no manual compaction starts.
+  The pass now waits for the open snapshots, and then marks the tables that have pinned keys.
+
 ## A record knows only its bucket
 
 The first design assumed that shards end at bucket boundaries. Splits do, but the shards of a bootstrap do not: 12 shards divide 8 buckets. Storing the

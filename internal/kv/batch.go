@@ -44,6 +44,8 @@ type Batch struct {
 	convertedRange *wire.HashRange
 	// compactedPrefixes are those of deleted keys whose bytes must leave the disk soon.
 	compactedPrefixes [][]byte
+	// purgedHashes has the hashes of the partitions that the batch has purged.
+	purgedHashes map[uint64]bool
 	// changesCursor is set if the batch writes or deletes the cursor of an entry that is committed in parts.
 	changesCursor bool
 	// pointDeletionBytes counts toward maxPointDeletionBytes.
@@ -300,7 +302,8 @@ func (b *Batch) writePrefixDeletion(batch *pebble.Batch, prefix []byte) error {
 	end := layout.GetPrefixEnd(prefix)
 	// The deletion can include a hash's header, without which its expired fields would be live again.
 	deleted := scanRange{lower: prefix, upper: end, maxKeyCount: maxPointDeletions}
-	deleted.includesExpiredRows = b.shard.mayHaveHashHeaders(layout.GetNamespaceID(prefix))
+	// A purge also deletes expired rows, because a compaction drops only what has a tombstone.
+	deleted.includesExpiredRows = b.shard.mayHaveHashHeaders(layout.GetNamespaceID(prefix)) || b.purgedHashes[layout.GetPartitionHash(prefix)]
 	// Past the limit on bytes, only an empty range needs no range tombstone.
 	next, err := b.visitCommittedRows(deleted, func(key []byte, stored layout.Row) bool {
 		keys = append(keys, bytes.Clone(key))

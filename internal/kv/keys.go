@@ -19,7 +19,9 @@ const (
 	tableShardState  byte = 0x02
 	tableTombstone   byte = 0x03
 	tableCompactions byte = 0x04
-	tableRows        byte = 0x10
+	// tablePurgeCompactions directly follows tableCompactions, so that the requests that are due form one key range.
+	tablePurgeCompactions byte = 0x05
+	tableRows             byte = 0x10
 	// These have the legacy records.
 	tableNativeRecords byte = 0x20
 	tableTimedRecords  byte = 0x21

@@ -59,7 +59,10 @@ func (b *Batch) applyPurge(target partition, operation *wire.Operation) (*wire.R
 			return nil, err
 		}
 	}
-	b.compactedPrefixes = append(b.compactedPrefixes, rowSegment.appendPosition(nil, target.hash))
+	if b.purgedHashes == nil {
+		b.purgedHashes = map[uint64]bool{}
+	}
+	b.purgedHashes[target.hash] = true
 	return result, nil
 }
 

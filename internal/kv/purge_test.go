@@ -178,9 +178,9 @@ func TestPurgedBytesLeaveTheTables(t *testing.T) {
 				requireNoError(t, f.store.db.Compact(t.Context(), []byte{0}, []byte{math.MaxUint8}, false))
 			}
 			f.setEntryVersion(wire.MaxEntryVersion).migrateAllRecords().apply(newPurge(erasedKey))
-			requireNoError(t, f.store.CompactDeletedData(t.Context()))
+			requireNoError(t, f.store.CompactDeletedData(t.Context(), f.timeMs))
 			f.advanceTime(27 * time.Hour)
-			requireNoError(t, f.store.CompactDeletedData(t.Context()))
+			requireNoError(t, f.store.CompactDeletedData(t.Context(), f.timeMs))
 			requireNoError(t, f.store.Flush())
 			// Close waits for the deletion of obsolete files.
 			requireNoError(t, f.store.Close())

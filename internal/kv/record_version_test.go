@@ -203,8 +203,8 @@ func TestCompactionRemovesExpiredResultsFromFiles(t *testing.T) {
 		f.upgradeRecords().advanceTime(25 * time.Hour)
 		requireNoError(t, f.store.Flush())
 		restarted := f.crash()
-		requireNoError(t, restarted.store.CompactDeletedData(t.Context()))
-		if keys, _, err := restarted.store.listCompactionRequests(); len(keys) > 0 || err != nil {
+		requireNoError(t, restarted.store.CompactDeletedData(t.Context(), f.timeMs))
+		if keys, _, err := restarted.store.listCompactionRequests(f.timeMs); len(keys) > 0 || err != nil {
 			t.Fatalf("%s: purge keys=%x, error=%v, expected none", name, keys, err)
 		}
 		// Close waits for the deletion of obsolete files.

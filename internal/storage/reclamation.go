@@ -105,8 +105,8 @@ func (n *Node) checkSnapshotSpace(chunkBytes int, isNewReplica bool) error {
 	return nil
 }
 
-// runRecordPurge removes the bytes of expired request records, of purged partitions and of old log entries, from the disk.
-func (n *Node) runRecordPurge() {
+// runLogExpiry removes the bytes of old log entries from the disk.
+func (n *Node) runLogExpiry() {
 	for n.scope.Sleep(recordPurgeInterval) {
 		// A new segment that did not fit would stop the node.
 		if !n.isDiskFull() {
@@ -114,8 +114,19 @@ func (n *Node) runRecordPurge() {
 				n.logger.Warn("expiring Raft log segments failed", "error", err)
 			}
 		}
+	}
+}
+
+// runDeletedDataCompaction removes the bytes of expired request records and of purged partitions from the disk.
+func (n *Node) runDeletedDataCompaction() {
+	for n.scope.Sleep(recordPurgeInterval) {
+		// Purges are due by replicated time, which a node without replicas does not have.
+		nowMs := uint64(n.config.WallClock().UnixMilli())
+		for _, member := range n.replicas.GetTable().ByHash {
+			nowMs = max(nowMs, member.GetState().GetTimeMs())
+		}
 		// A failed store stops the node by itself, and the next pass repeats the work.
-		if err := n.store.CompactDeletedData(n.scope.Context()); err != nil && !n.scope.IsStopped() {
+		if err := n.store.CompactDeletedData(n.scope.Context(), nowMs); err != nil && !n.scope.IsStopped() {
 			n.logger.Warn("compacting expired request records and purged partitions failed", "error", err)
 		}
 	}

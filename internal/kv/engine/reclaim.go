@@ -73,15 +73,20 @@ func (e *Engine) markUnpinnedTables() error {
 		return err
 	}
 	for _, table := range slices.Concat(levels...) {
-		properties, key := table.Properties, table.Smallest.UserKey
+		properties := table.Properties
 		if (properties.SnapshotPinnedKeySize+properties.SnapshotPinnedValueSize)*maxBytesPerPinnedByte > properties.RawKeySize+properties.RawValueSize {
-			if err := e.db.RangeKeyDelete(key, append(slices.Clip(key), 0), pebble.NoSync); err != nil {
+			if err := e.markTable(table); err != nil {
 				return err
 			}
 		}
 	}
 	e.markedUnpinnedBytes.Store(&unpinnedBytes)
 	return nil
+}
+
+func (e *Engine) markTable(table pebble.SSTableInfo) error {
+	key := table.Smallest.UserKey
+	return e.db.RangeKeyDelete(key, append(slices.Clip(key), 0), pebble.NoSync)
 }
 
 func estimateDeletedBytes(table pebble.SSTableInfo) uint64 {

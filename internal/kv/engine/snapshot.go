@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -25,6 +26,8 @@ type Snapshot struct {
 	initialPinnedBytes, allowanceBytes uint64
 	// referenceCount is guarded by snapshotSet.mutex. Membership in snapshotSet.open is one reference.
 	referenceCount int
+	// released is closed once the snapshot pins nothing.
+	released chan struct{}
 }
 
 type snapshotSet struct {
@@ -45,6 +48,7 @@ func (e *Engine) NewSnapshot() (*Snapshot, error) {
 	defer e.Release()
 	set := &e.snapshots
 	created := &Snapshot{engine: e, initialPinnedBytes: e.Statistics().PinnedBytes, snapshot: e.db.NewSnapshot(), referenceCount: 1}
+	created.released = make(chan struct{})
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	if time.Since(set.revokedAt) >= revocationRetryWindow {
@@ -100,7 +104,23 @@ func (s *Snapshot) dropReference() {
 	set.mutex.Unlock()
 	if isUnused {
 		_ = s.snapshot.Close() // It cannot fail.
+		close(s.released)
 	}
+}
+
+// waitForOpenSnapshots does not wait for those that are created after its start.
+func (e *Engine) waitForOpenSnapshots(ctx context.Context) error {
+	e.snapshots.mutex.Lock()
+	open := slices.Collect(maps.Keys(e.snapshots.open))
+	e.snapshots.mutex.Unlock()
+	for _, snapshot := range open {
+		select {
+		case <-snapshot.released:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // RevokeSnapshots closes the snapshots that have pinned more than their allowance.
