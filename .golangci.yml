@@ -62,9 +62,11 @@ linters:
             - github.com/kiwave/kvgate/internal/transport
             - github.com/kiwave/kvgate/internal/wire
         gateway-and-controller:
-          files: ["**/internal/gateway/**", "**/internal/controller/**", "!$test"]
+          files: ["**/internal/gateway/**", "**/internal/controller/**", "**/internal/adminclient/**", "!$test"]
           list-mode: lax
           allow:
+            - github.com/kiwave/kvgate/internal/adminclient
+            - github.com/kiwave/kvgate/internal/placement
             - github.com/kiwave/kvgate/internal/admission
             - github.com/kiwave/kvgate/internal/balancer
             - github.com/kiwave/kvgate/internal/batchorder
@@ -81,12 +83,22 @@ linters:
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: gateways and the controller reach storage only through the transport
+        placement:
+          files: ["**/internal/placement/**", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/kiwave/kvgate/internal/health
+            - github.com/kiwave/kvgate/internal/topology
+            - github.com/kiwave/kvgate/internal/wire
+          deny:
+            - pkg: github.com/kiwave/kvgate
+              desc: the planner performs no I/O
         backup:
           files: ["**/internal/backup/**", "!$test"]
           list-mode: lax
           allow:
             - github.com/kiwave/kvgate/internal/backup
-            - github.com/kiwave/kvgate/internal/controller
+            - github.com/kiwave/kvgate/internal/adminclient
             - github.com/kiwave/kvgate/internal/redis/rediscmd
             - github.com/kiwave/kvgate/internal/topology
             - github.com/kiwave/kvgate/internal/transport

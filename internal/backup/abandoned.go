@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -13,7 +13,7 @@ import (
 // abandoned. One that is merely unavailable may have committed a namespace or a revocation that no live node knows.
 func (c *Cluster) fetchInitialState(ctx context.Context, addresses []string) (*wire.ClusterState, error) {
 	// After a failure, an abandoned shard is treated like any other that is unavailable.
-	shards, cached, _ := controller.FetchAbandonedShards(ctx, c.pool, addresses)
+	shards, cached, _ := adminclient.FetchAbandonedShards(ctx, c.pool, addresses)
 	if c.abandonedShards = shards; len(shards) > 0 && shards[0].ShardId == wire.MetadataShardID {
 		c.abandonedShards, c.finalConfig = shards[1:], cached.Config
 		return cached, nil

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -128,7 +128,7 @@ func (c *Cluster) administer(ctx context.Context, addresses []string, clusterID 
 	ctx, cancel := context.WithTimeout(ctx, c.options.CallTimeout)
 	defer cancel()
 	request.ClusterId = clusterID
-	state, err := controller.Administer(ctx, c.pool, addresses, request)
+	state, err := adminclient.Administer(ctx, c.pool, addresses, request)
 	// A node of an earlier release ignores the request's cluster ID.
 	if err == nil && clusterID != 0 && state.GetClusterId() != clusterID {
 		return nil, fmt.Errorf("a node of cluster_id=%016x answered, expected %016x", state.GetClusterId(), clusterID)
@@ -143,7 +143,7 @@ func (c *Cluster) refreshRoutes(ctx context.Context) {
 		next := &routing{table: current.table, addresses: maps.Clone(current.addresses), clusterID: current.clusterID}
 		var leaders []*wire.ShardLeader
 		var newest *wire.NodeReport
-		for _, report := range controller.CollectReports(ctx, c.pool, slices.Collect(maps.Values(current.addresses)), reportTimeout) {
+		for _, report := range adminclient.CollectReports(ctx, c.pool, slices.Collect(maps.Values(current.addresses)), reportTimeout) {
 			if report.ClusterId != current.clusterID {
 				continue
 			}

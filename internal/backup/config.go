@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -24,7 +23,7 @@ func (c *Cluster) sendAdminRequest(ctx context.Context, request *wire.ClusterAdm
 	}
 	err = c.retryCall(ctx, func() (*wire.Result, error) {
 		state, err := c.administer(ctx, c.ListAddresses(), c.ID(), request)
-		if rejection, ok := errors.AsType[*controller.RequestError](err); ok {
+		if rejection, ok := errors.AsType[*wire.RequestError](err); ok {
 			return wire.NewFailure(rejection.Code, "%s", rejection.Message), nil
 		}
 		config = state.GetConfig()

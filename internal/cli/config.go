@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/configfile"
-	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 	"github.com/kiwave/kvgate/internal/yamlfile"
@@ -37,7 +37,7 @@ func newConfigGetCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
-				config, err := controller.FetchClusterConfig(ctx, pool, findStorageAddresses(ctx, pool, addresses), flags.selector.ClusterID)
+				config, err := adminclient.FetchClusterConfig(ctx, pool, findStorageAddresses(ctx, pool, addresses), flags.selector.ClusterID)
 				if err != nil {
 					return newUnreachableError(err)
 				}
@@ -139,8 +139,8 @@ func (a *configApplication) applyFile(ctx context.Context) (*applyResultJSON, er
 	}
 	defer connection.pool.Close()
 	pool, status, clusterID := connection.pool, connection.status, a.flags.selector.ClusterID
-	addresses := controller.ListLiveAddresses(status)
-	current, err := controller.FetchClusterConfig(ctx, pool, addresses, clusterID)
+	addresses := adminclient.ListLiveAddresses(status)
+	current, err := adminclient.FetchClusterConfig(ctx, pool, addresses, clusterID)
 	if err != nil {
 		return nil, newUnreachableError(err)
 	}
@@ -155,10 +155,10 @@ func (a *configApplication) applyFile(ctx context.Context) (*applyResultJSON, er
 		return result, nil
 	}
 	// The condition makes the listed changes the ones that apply.
-	if result.Revision, err = controller.ApplyConfig(ctx, pool, addresses, clusterID, a.file.Config, current.Revision); err != nil {
+	if result.Revision, err = adminclient.ApplyConfig(ctx, pool, addresses, clusterID, a.file.Config, current.Revision); err != nil {
 		return nil, classifyAdminError(err)
 	}
-	result.UnconfirmedGateways = controller.WaitForRevision(ctx, pool, status.GatewayAddresses, result.Revision)
+	result.UnconfirmedGateways = adminclient.WaitForRevision(ctx, pool, status.GatewayAddresses, result.Revision)
 	return result, nil
 }
 

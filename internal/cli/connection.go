@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/seeds"
@@ -146,7 +146,7 @@ func (f *clientFlags) connectAdmin(ctx context.Context) (adminConnection, error)
 	}
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	addresses, status, err := controller.SelectCluster(ctx, pool, addresses, &f.selector)
+	addresses, status, err := adminclient.SelectCluster(ctx, pool, addresses, &f.selector)
 	if err != nil {
 		pool.Close()
 		return adminConnection{}, newUnreachableError(err)

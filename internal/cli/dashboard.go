@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/internal/admin"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/dashboard"
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/security"
@@ -55,11 +55,11 @@ func (f *clientFlags) serveDashboard(command *cobra.Command, listen string) erro
 	}
 	checkContext, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	if _, _, err := controller.SelectCluster(checkContext, pool, addresses, &f.selector); err != nil {
+	if _, _, err := adminclient.SelectCluster(checkContext, pool, addresses, &f.selector); err != nil {
 		return newUnreachableError(err)
 	}
 	fetchStatus := func(ctx context.Context) (*wire.ClusterStatus, error) {
-		return controller.FetchClusterStatus(ctx, pool, addresses, f.selector.ClusterID)
+		return adminclient.FetchClusterStatus(ctx, pool, addresses, f.selector.ClusterID)
 	}
 	listener, err := listenOnLoopback(listen)
 	if err != nil {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -66,13 +66,13 @@ func classifyError(err error, commandPath string) (exitCode int, advice string) 
 	if clientErr, ok := errors.AsType[*client.Error](err); ok {
 		return classifyClientError(clientErr)
 	}
-	if rejection, ok := errors.AsType[*controller.RequestError](err); ok {
+	if rejection, ok := errors.AsType[*wire.RequestError](err); ok {
 		if rejection.Code == wire.CodeNotFound {
 			return exitNotFound, "Run 'kvgate status' for the names of the nodes."
 		}
 		return exitConflict, "Nothing was changed. 'kvgate status' shows the current state."
 	}
-	if errors.Is(err, controller.ErrAlreadyInitialized) {
+	if errors.Is(err, adminclient.ErrAlreadyInitialized) {
 		return exitConflict, "Nothing was changed. To add a node, start it with --seeds."
 	}
 	return exitFailure, ""

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -50,8 +50,8 @@ func newInitCommand() *cobra.Command {
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			err = controller.Bootstrap(ctx, credentials.SecureNetwork(transport.TCP), addresses, shardCount)
-			if errors.Is(err, controller.ErrPartlyInitialized) || err != nil && ctx.Err() != nil && !errors.Is(err, controller.ErrAlreadyInitialized) {
+			err = adminclient.Bootstrap(ctx, credentials.SecureNetwork(transport.TCP), addresses, shardCount)
+			if errors.Is(err, adminclient.ErrPartlyInitialized) || err != nil && ctx.Err() != nil && !errors.Is(err, adminclient.ErrAlreadyInitialized) {
 				return exitError{err, exitOutcomeUnknown, "Check that 'kvgate storage' runs at each address of --nodes, and repeat the command."}
 			}
 			if err != nil {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/backup"
-	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -57,7 +57,7 @@ func newNamespaceListCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
-				config, err := controller.FetchClusterConfig(ctx, pool, findStorageAddresses(ctx, pool, addresses),
+				config, err := adminclient.FetchClusterConfig(ctx, pool, findStorageAddresses(ctx, pool, addresses),
 					flags.selector.ClusterID)
 				if err != nil {
 					return newUnreachableError(err)

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/internal/admin"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -62,7 +62,7 @@ func (f *clientFlags) sendAdminAction(command *cobra.Command, request *wire.Clus
 	err = f.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) (err error) {
 		request.ClusterId = f.selector.ClusterID
 		addresses = findStorageAddresses(ctx, pool, addresses)
-		if state, err = controller.Administer(ctx, pool, addresses, request); err != nil {
+		if state, err = adminclient.Administer(ctx, pool, addresses, request); err != nil {
 			return classifyAdminError(err)
 		}
 		return nil
@@ -93,7 +93,7 @@ func newDrainCommand() *cobra.Command {
 			}
 			isDrained := func(status admin.Status) bool {
 				// The replica counts of an unavailable shard may be outdated.
-				return status.UnavailableShardCount == 0 && !status.MayBeOutdated && areNodesEmpty(status, controller.ListDrainingNodes(state, name))
+				return status.UnavailableShardCount == 0 && !status.MayBeOutdated && areNodesEmpty(status, adminclient.ListDrainingNodes(state, name))
 			}
 			if status, err := flags.waitForStatus(command, time.Duration(waitTimeout), isDrained); err != nil || !isDrained(status) {
 				return exitError{
@@ -132,15 +132,15 @@ func areNodesEmpty(status admin.Status, nodes []*wire.Node) bool {
 // findStorageAddresses returns the live storage nodes, because addresses may name gateways, which
 // serve no administration. If the status is unknown it returns addresses.
 func findStorageAddresses(ctx context.Context, pool *transport.Pool, addresses []string) []string {
-	status, _ := controller.FetchStatus(ctx, pool, addresses) // The request that follows reports the cause.
-	if liveAddresses := controller.ListLiveAddresses(status); len(liveAddresses) > 0 {
+	status, _ := adminclient.FetchStatus(ctx, pool, addresses) // The request that follows reports the cause.
+	if liveAddresses := adminclient.ListLiveAddresses(status); len(liveAddresses) > 0 {
 		return liveAddresses
 	}
 	return addresses
 }
 
 func classifyAdminError(err error) error {
-	if errors.As(err, new(*controller.RequestError)) {
+	if errors.As(err, new(*wire.RequestError)) {
 		return err
 	}
 	return exitError{err, exitOutcomeUnknown, "The change may have applied. Check 'kvgate status', 'kvgate config get' or 'kvgate token list' before you repeat the command."}

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/backup"
-	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/transport"
 )
 
@@ -92,7 +92,7 @@ func classifyRestoreError(err error, result backup.RestoreResult) error {
 func (f *transferFlags) waitForGateways(ctx context.Context, pool *transport.Pool, cluster *backup.Cluster, revision uint64) {
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	if status, err := controller.FetchClusterStatus(ctx, pool, cluster.ListAddresses(), cluster.ID()); err == nil {
-		controller.WaitForRevision(ctx, pool, status.GatewayAddresses, revision)
+	if status, err := adminclient.FetchClusterStatus(ctx, pool, cluster.ListAddresses(), cluster.ID()); err == nil {
+		adminclient.WaitForRevision(ctx, pool, status.GatewayAddresses, revision)
 	}
 }

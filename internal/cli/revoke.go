@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -81,11 +81,11 @@ func (f *clientFlags) checkRevocation(ctx context.Context, pool *transport.Pool,
 	case isForced:
 		return nil
 	}
-	status, err := controller.FetchStatus(ctx, pool, addresses)
+	status, err := adminclient.FetchStatus(ctx, pool, addresses)
 	if err != nil {
 		return newUnreachableError(err)
 	}
-	if users := findCertificateUsers(ctx, credentials, append(controller.ListLiveAddresses(status), status.GatewayAddresses...), serial); len(users) > 0 {
+	if users := findCertificateUsers(ctx, credentials, append(adminclient.ListLiveAddresses(status), status.GatewayAddresses...), serial); len(users) > 0 {
 		return exitError{
 			fmt.Errorf("%d running nodes use serial=%s: %.500s", len(users), serial, strings.Join(users, ", ")), exitConflict,
 			"Nothing was changed. Give them a new certificate first, or cut them off with --force.",

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/internal/admin"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -49,7 +49,7 @@ func newShardListCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
-				summaries, err := controller.ListShards(ctx, pool, addresses)
+				summaries, err := adminclient.ListShards(ctx, pool, addresses)
 				if err != nil {
 					return newUnreachableError(err)
 				}
@@ -65,7 +65,7 @@ func newShardListCommand() *cobra.Command {
 	return command
 }
 
-func newShardJSON(summary controller.ShardSummary) shardJSON {
+func newShardJSON(summary adminclient.ShardSummary) shardJSON {
 	hashRange := summary.Descriptor.HashRange
 	return shardJSON{
 		ShardID: summary.Descriptor.ShardId, FirstHash: fmt.Sprintf("%016x", hashRange.First), LastHash: fmt.Sprintf("%016x", hashRange.Last),
@@ -107,7 +107,7 @@ func newShardSplitCommand() *cobra.Command {
 				return err
 			}
 			return flags.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
-				childID, err := controller.SplitShard(ctx, pool, addresses, shardID, splitHash)
+				childID, err := adminclient.SplitShard(ctx, pool, addresses, shardID, splitHash)
 				if err != nil {
 					return classifySplitError(err)
 				}
@@ -134,7 +134,7 @@ func parseSplitHash(text string) (uint64, error) {
 }
 
 func classifySplitError(err error) error {
-	rejection, isRejected := errors.AsType[*controller.RequestError](err)
+	rejection, isRejected := errors.AsType[*wire.RequestError](err)
 	switch {
 	case !isRejected:
 		return exitError{err, exitOutcomeUnknown, "The split may have applied. Check 'kvgate shard list'; repeating the command is safe only with --at."}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -151,7 +151,7 @@ func newTokenRevokeCommand() *cobra.Command {
 
 func (f *clientFlags) fetchAccess(command *cobra.Command) (access *wire.AccessPolicy, err error) {
 	err = f.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
-		config, err := controller.FetchConfig(ctx, pool, findStorageAddresses(ctx, pool, addresses))
+		config, err := adminclient.FetchConfig(ctx, pool, findStorageAddresses(ctx, pool, addresses))
 		if err != nil {
 			return newUnreachableError(err)
 		}
@@ -164,7 +164,7 @@ func (f *clientFlags) fetchAccess(command *cobra.Command) (access *wire.AccessPo
 // changeAccess calls printOutcome once change is committed, even if some gateways have not confirmed it.
 func (f *clientFlags) changeAccess(command *cobra.Command, change *wire.AccessPolicy, printOutcome func() error) error {
 	return f.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
-		unconfirmed, err := controller.ChangeAccess(ctx, pool, addresses, change)
+		unconfirmed, err := adminclient.ChangeAccess(ctx, pool, addresses, change)
 		if err != nil {
 			return classifyAdminError(err)
 		}

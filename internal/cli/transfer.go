@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/backup"
-	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/transport"
 )
 
@@ -89,7 +89,7 @@ func (f *transferFlags) runStorageTransfer(command *cobra.Command, transfer func
 		}
 		pool := connection.pool
 		defer pool.Close()
-		cluster, err := backup.Connect(ctx, pool, controller.ListLiveAddresses(connection.status), backup.Options{
+		cluster, err := backup.Connect(ctx, pool, adminclient.ListLiveAddresses(connection.status), backup.Options{
 			Parallelism: f.parallelism, CallTimeout: f.timeout, RetryTimeout: f.retryTimeout, MaxBytesPerSecond: int64(f.maxRate),
 			SkipsAbandonedShards: f.skipsAbandonedShards,
 		})

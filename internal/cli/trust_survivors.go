@@ -11,20 +11,21 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/localcluster"
+	"github.com/kiwave/kvgate/internal/placement"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// recoveryOutput is the JSON form of a controller.RecoveryResult.
+// recoveryOutput is the JSON form of a adminclient.RecoveryResult.
 type recoveryOutput struct {
-	Generation        uint64                      `json:"generation"`
-	ReplicaCount      int                         `json:"replica_count"`
-	RetiredNodes      []string                    `json:"retired_nodes"`
-	Shards            []controller.RecoveredShard `json:"shards"`
-	SilentGateways    []string                    `json:"silent_gateways"`
-	MayHaveLostConfig bool                        `json:"may_have_lost_config"`
+	Generation        uint64                       `json:"generation"`
+	ReplicaCount      int                          `json:"replica_count"`
+	RetiredNodes      []string                     `json:"retired_nodes"`
+	Shards            []adminclient.RecoveredShard `json:"shards"`
+	SilentGateways    []string                     `json:"silent_gateways"`
+	MayHaveLostConfig bool                         `json:"may_have_lost_config"`
 }
 
 func newTrustSurvivorsCommand() *cobra.Command {
@@ -49,7 +50,7 @@ func newTrustSurvivorsCommand() *cobra.Command {
 			for _, shardID := range abandonedShards {
 				abandonedShardIDs = append(abandonedShardIDs, uint64(shardID))
 			}
-			var result controller.RecoveryResult
+			var result adminclient.RecoveryResult
 			err := flags.runAdminRequest(command, func(_ context.Context, pool *transport.Pool, _ []string) error {
 				// An address that answers late may know nodes that the others do not. The survey refuses any other cluster among them.
 				addresses, err := flags.findAddresses(localcluster.RoleStorage)
@@ -57,7 +58,7 @@ func newTrustSurvivorsCommand() *cobra.Command {
 					return err
 				}
 				// Each request has its own timeout. One for all could end the command between two shards.
-				if result, err = controller.TrustSurvivors(command.Context(), pool, addresses, lostNames, abandonedShardIDs...); err != nil && result.Generation == 0 {
+				if result, err = adminclient.TrustSurvivors(command.Context(), pool, addresses, lostNames, abandonedShardIDs...); err != nil && result.Generation == 0 {
 					return classifyRefusedRecovery(err)
 				}
 				return err
@@ -83,7 +84,7 @@ func newTrustSurvivorsCommand() *cobra.Command {
 
 // checkRecoveryResult returns an error with exitDegraded if result needs a further step from the operator. Only a
 // secure cluster has revocations. The loss of any other change is what --accept-data-loss has confirmed.
-func checkRecoveryResult(result controller.RecoveryResult, isSecure bool) error {
+func checkRecoveryResult(result adminclient.RecoveryResult, isSecure bool) error {
 	var problems, steps []string
 	if len(result.MissingNodeNames) > 0 {
 		problems = append(problems, "some shards stay unavailable, because these voters are down too: "+strings.Join(result.MissingNodeNames, ", "))
@@ -105,7 +106,7 @@ func checkRecoveryResult(result controller.RecoveryResult, isSecure bool) error 
 
 // classifyRefusedRecovery takes an error that precedes every change.
 func classifyRefusedRecovery(err error) error {
-	if orphaned, ok := errors.AsType[*controller.NoSurvivorError](err); ok {
+	if orphaned, ok := errors.AsType[*placement.NoSurvivorError](err); ok {
 		var shardIDs []string
 		for _, shardID := range orphaned.ShardIDs {
 			shardIDs = append(shardIDs, strconv.FormatUint(shardID, 10))
@@ -116,16 +117,16 @@ func classifyRefusedRecovery(err error) error {
 		}
 		return exitError{err, exitConflict, advice + "To give up their keys and recover the other shards, add: --abandon-shards " + strings.Join(shardIDs, ",")}
 	}
-	if errors.As(err, new(*controller.RequestError)) {
+	if errors.As(err, new(*wire.RequestError)) {
 		return err
 	}
 	return newUnreachableError(err)
 }
 
-func newRecoveryOutput(result controller.RecoveryResult) recoveryOutput {
+func newRecoveryOutput(result adminclient.RecoveryResult) recoveryOutput {
 	output := recoveryOutput{
 		Generation: result.Generation, ReplicaCount: result.ReplicaCount, RetiredNodes: []string{},
-		Shards: append([]controller.RecoveredShard{}, result.Shards...), SilentGateways: append([]string{}, result.SilentGateways...),
+		Shards: append([]adminclient.RecoveredShard{}, result.Shards...), SilentGateways: append([]string{}, result.SilentGateways...),
 		MayHaveLostConfig: result.MayHaveLostConfig,
 	}
 	for _, node := range result.RetiredNodes {

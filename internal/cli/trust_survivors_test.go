@@ -4,17 +4,17 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 )
 
 func TestRecoveryThatNeedsTheOperatorExitsAsDegraded(t *testing.T) {
-	if err := checkRecoveryResult(controller.RecoveryResult{Generation: 17}, true); err != nil {
+	if err := checkRecoveryResult(adminclient.RecoveryResult{Generation: 17}, true); err != nil {
 		t.Errorf("error=%v for a complete recovery", err)
 	}
-	if err := checkRecoveryResult(controller.RecoveryResult{Generation: 17, MayHaveLostConfig: true}, false); err != nil {
+	if err := checkRecoveryResult(adminclient.RecoveryResult{Generation: 17, MayHaveLostConfig: true}, false); err != nil {
 		t.Errorf("error=%v for a cluster without revocations", err)
 	}
-	for expected, result := range map[string]controller.RecoveryResult{
+	for expected, result := range map[string]adminclient.RecoveryResult{
 		"kvgate token list":   {Generation: 17, MayHaveLostConfig: true},
 		"--min-generation 17": {Generation: 17, SilentGateways: []string{"gateway:1"}},
 		"name them as lost":   {Generation: 17, MissingNodeNames: []string{"storage-1"}},

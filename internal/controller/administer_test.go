@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/adminclient"
+	"github.com/kiwave/kvgate/internal/testing/clustermodel"
+	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -33,7 +36,7 @@ func (c *fakeCluster) administerThroughProxy(request *wire.ClusterAdminRequest, 
 	}, transport.ServerOptions{})
 	defer server.Close()
 	go func() { _ = server.Serve(listener) }()
-	_, err = Administer(c.t.Context(), c.pool, []string{"proxy:1"}, request)
+	_, err = adminclient.Administer(c.t.Context(), c.pool, []string{"proxy:1"}, request)
 	return err
 }
 
@@ -72,7 +75,7 @@ func TestRetryAfterALostResponseNeitherAppliesAgainNorDeniesTheChange(t *testing
 			successor := c.nodes[4].node.CloneVT()
 			successor.Id = 0xb000
 			_, _ = c.nodes[1].service.commitChange(c.t.Context(), func(state *wire.ClusterState) error {
-				admitNode(state, successor)
+				topology.AdmitNode(state, successor)
 				return nil
 			})
 		}},
@@ -80,7 +83,7 @@ func TestRetryAfterALostResponseNeitherAppliesAgainNorDeniesTheChange(t *testing
 		for _, hasLaterChange := range []bool{false, true} {
 			runWithCluster(t, 4, func(t *testing.T, c *fakeCluster) {
 				c.bootstrapCluster()
-				_, err := c.sendJoin(0, c.startNode(newTestNode(4, 3)).node, 0)
+				_, err := c.sendJoin(0, c.startNode(clustermodel.NewNode(4, 3)).node, 0)
 				requireNoError(t, err)
 				c.stopNode(4)
 				var expected *wire.ClusterState
@@ -91,7 +94,7 @@ func TestRetryAfterALostResponseNeitherAppliesAgainNorDeniesTheChange(t *testing
 					expected = c.readState()
 					call.CloseConnection()
 				})
-				if hasLaterChange != errors.Is(err, errOutcomeUnknown) || !hasLaterChange && err != nil || errors.As(err, new(*RequestError)) {
+				if hasLaterChange != errors.Is(err, adminclient.ErrOutcomeUnknown) || !hasLaterChange && err != nil || errors.As(err, new(*wire.RequestError)) {
 					t.Errorf("%s: error=%v with hasLaterChange=%t", name, err, hasLaterChange)
 				}
 				for index, node := range c.readState().Nodes {
@@ -127,7 +130,7 @@ func TestAnsweredAttemptsLeaveNoDoubt(t *testing.T) {
 		err := c.administerThroughProxy(newDrainRequest("storage-1"), func(call *transport.Call, _ func()) {
 			call.Reply(wire.NewAdminFailure(wire.CodeUnavailable, "no leader"))
 		})
-		requireEqual(t, "is a rejection", errors.As(err, new(*RequestError)), true)
+		requireEqual(t, "is a rejection", errors.As(err, new(*wire.RequestError)), true)
 	})
 }
 
@@ -143,7 +146,7 @@ func TestFencedRequestDoesNotWaitForASilentNode(t *testing.T) {
 			request.ExpectedStateVersion = staleVersion
 			startedAt := time.Now()
 			_, err := c.nodes[1].service.administerCluster(t.Context(), request)
-			rejection, _ := errors.AsType[*RequestError](err)
+			rejection, _ := errors.AsType[*wire.RequestError](err)
 			if elapsed := time.Since(startedAt); rejection == nil || rejection.Code != wire.CodeRequestFenced || elapsed >= c.nodes[1].service.config.ReportTimeout {
 				t.Errorf("request=%v: error=%v after %s, expected it to be fenced without a wait", request, err, elapsed)
 			}

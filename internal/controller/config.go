@@ -1,11 +1,13 @@
 package controller
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kiwave/kvgate/internal/placement"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -41,27 +43,7 @@ type Config struct {
 	// ShardSyncInterval separates the updates of ClusterState.shards during moves. Default: 5 s.
 	ShardSyncInterval time.Duration
 
-	// DemoteRefusedDelay is how long a voter's port must refuse connections before the voter becomes a
-	// learner. Default: 10 s.
-	DemoteRefusedDelay time.Duration
-	// DemoteSilentDelay is the same for a voter that does not answer. Default: 30 s.
-	DemoteSilentDelay time.Duration
-	// ReplaceRefusedDelay is how long a replica's port must refuse connections before another node gets
-	// a replacement. Default: 30 s.
-	ReplaceRefusedDelay time.Duration
-	// ReplaceSilentDelay is the same for a replica that does not answer. It is also how long
-	// replacements stay suspended after a zone or cluster outage. Default: 2 min.
-	ReplaceSilentDelay time.Duration
-	// LearnerTimeout is how long a reachable learner may make no progress. Default: 30 min.
-	LearnerTimeout time.Duration
-	// StableDelay is how long a node must be healthy before rebalancing gives it leaders or replicas,
-	// and the least time between two leadership transfers of a shard. Default: 3 s.
-	StableDelay time.Duration
-	// ChecksumInterval is the period in which every shard's replicas are compared once. Default: 24 h.
-	ChecksumInterval time.Duration
-	// MaxMovesPerNode bounds the new learners that a node receives at once, and those that it sends
-	// snapshots to. Default: 8.
-	MaxMovesPerNode int
+	placement.Policy
 }
 
 func (c Config) withDefaults() Config {
@@ -71,24 +53,11 @@ func (c Config) withDefaults() Config {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
-	setDefault(&c.PollInterval, time.Second)
-	setDefault(&c.ActivePollInterval, 100*time.Millisecond)
-	setDefault(&c.ReportTimeout, 500*time.Millisecond)
-	setDefault(&c.StepTimeout, 2*time.Second)
-	setDefault(&c.ShardSyncInterval, 5*time.Second)
-	setDefault(&c.DemoteRefusedDelay, 10*time.Second)
-	setDefault(&c.DemoteSilentDelay, 30*time.Second)
-	setDefault(&c.ReplaceRefusedDelay, 30*time.Second)
-	setDefault(&c.ReplaceSilentDelay, 2*time.Minute)
-	setDefault(&c.LearnerTimeout, 30*time.Minute)
-	setDefault(&c.StableDelay, 3*time.Second)
-	setDefault(&c.ChecksumInterval, 24*time.Hour)
-	setDefault(&c.MaxMovesPerNode, 8)
+	c.PollInterval = cmp.Or(max(c.PollInterval, 0), time.Second)
+	c.ActivePollInterval = cmp.Or(max(c.ActivePollInterval, 0), 100*time.Millisecond)
+	c.ReportTimeout = cmp.Or(max(c.ReportTimeout, 0), 500*time.Millisecond)
+	c.StepTimeout = cmp.Or(max(c.StepTimeout, 0), 2*time.Second)
+	c.ShardSyncInterval = cmp.Or(max(c.ShardSyncInterval, 0), 5*time.Second)
+	c.Policy = c.WithDefaults()
 	return c
-}
-
-func setDefault[Value time.Duration | int](field *Value, defaultValue Value) {
-	if *field <= 0 {
-		*field = defaultValue
-	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/placement"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -19,16 +20,16 @@ type nodeVersion struct {
 
 // findCommonVersion returns the highest entry version that every node applies, except those that have been
 // down for absenceTimeout. A dead node must not withhold a version from the cluster for good.
-func (v *nodeVersions) findCommonVersion(view *clusterView, now time.Time, absenceTimeout time.Duration) uint32 {
+func (v *nodeVersions) findCommonVersion(view *placement.ClusterView, now time.Time, absenceTimeout time.Duration) uint32 {
 	previous, common := *v, uint32(math.MaxUint32)
-	*v = make(nodeVersions, len(view.nodes))
-	for _, node := range view.nodes {
+	*v = make(nodeVersions, len(view.Nodes))
+	for _, node := range view.Nodes {
 		known, isKnown := previous[node.Id]
-		if node.isLive() || !isKnown {
-			known = nodeVersion{node.report.GetMaxEntryVersion(), now}
+		if node.IsLive() || !isKnown {
+			known = nodeVersion{node.Report.GetMaxEntryVersion(), now}
 		}
 		(*v)[node.Id] = known
-		if !node.hasDeparted() && now.Sub(known.seenAt) < absenceTimeout {
+		if !node.HasDeparted() && now.Sub(known.seenAt) < absenceTimeout {
 			common = min(common, known.maxEntryVersion)
 		}
 	}
@@ -37,12 +38,12 @@ func (v *nodeVersions) findCommonVersion(view *clusterView, now time.Time, absen
 
 // raiseEntryVersion ends a rolling upgrade. Until then no shard uses the new version, so replicas can
 // move to any node, and every node can go back to its previous release.
-func (l *controlLoop) raiseEntryVersion(view *clusterView) {
-	if view.state.EntryVersion >= wire.MaxEntryVersion {
+func (l *controlLoop) raiseEntryVersion(view *placement.ClusterView) {
+	if view.State.EntryVersion >= wire.MaxEntryVersion {
 		return
 	}
 	version := l.nodeVersions.findCommonVersion(view, time.Now(), l.config.ReplaceSilentDelay)
-	if version <= max(view.state.EntryVersion, wire.EntryVersion1) {
+	if version <= max(view.State.EntryVersion, wire.EntryVersion1) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(l.ctx, l.config.StepTimeout)

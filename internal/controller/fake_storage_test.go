@@ -10,12 +10,14 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/adminclient"
+	"github.com/kiwave/kvgate/internal/testing/clustermodel"
 	"github.com/kiwave/kvgate/internal/testing/simnet"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// fakeCluster serves a modelCluster over a simulated network, with a real Service on every node.
+// fakeCluster serves a Cluster over a simulated network, with a real Service on every node.
 type fakeCluster struct {
 	t       *testing.T
 	network *simnet.Network
@@ -24,7 +26,7 @@ type fakeCluster struct {
 
 	mutex sync.Mutex
 	// model is nil until the first node is bootstrapped.
-	model      *modelCluster
+	model      *clustermodel.Cluster
 	value      []byte
 	keyVersion uint64
 	// lostPutResponseCount is the number of further puts that apply but report an unknown outcome.
@@ -52,7 +54,7 @@ func runWithCluster(t *testing.T, nodeCount int, test func(*testing.T, *fakeClus
 		c.pool = transport.NewPool(transport.ChannelOptions{Network: c.network.Host("client")})
 		t.Cleanup(c.pool.Close)
 		for index := range nodeCount {
-			c.startNode(newTestNode(index, 3))
+			c.startNode(clustermodel.NewNode(index, 3))
 		}
 		test(t, c)
 	})
@@ -87,15 +89,15 @@ func (c *fakeCluster) runLocked(action func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.model != nil {
-		c.model.now = time.Now()
-		c.model.advanceRaft()
+		c.model.Now = time.Now()
+		c.model.AdvanceRaft()
 	}
 	action()
 }
 
 func (c *fakeCluster) stopNode(index int) {
 	c.nodes[index].close()
-	c.runLocked(func() { c.model.stopNode(c.nodes[index].node, false) })
+	c.runLocked(func() { c.model.StopNode(c.nodes[index].node, false) })
 	synctest.Wait()
 }
 
@@ -109,25 +111,25 @@ func (c *fakeCluster) listAddresses() []string {
 
 func (c *fakeCluster) bootstrapCluster() {
 	c.t.Helper()
-	if err := Bootstrap(c.t.Context(), c.network.Host("client"), c.listAddresses(), 12); err != nil {
+	if err := adminclient.Bootstrap(c.t.Context(), c.network.Host("client"), c.listAddresses(), 12); err != nil {
 		c.t.Fatal(err)
 	}
 }
 
 func (c *fakeCluster) sendJoin(seedIndex int, node *wire.Node, clusterID uint64) (*wire.ClusterState, error) {
 	request := &wire.JoinRequest{Node: node, ClusterId: clusterID}
-	return callAdmin(c.t.Context(), c.pool, c.nodes[seedIndex].node.Address, wire.Method_METHOD_JOIN, request)
+	return adminclient.CallAdmin(c.t.Context(), c.pool, c.nodes[seedIndex].node.Address, wire.Method_METHOD_JOIN, request)
 }
 
 func (c *fakeCluster) administerCluster(request *wire.ClusterAdminRequest) (*wire.ClusterState, error) {
-	return Administer(c.t.Context(), c.pool, c.listAddresses(), request)
+	return adminclient.Administer(c.t.Context(), c.pool, c.listAddresses(), request)
 }
 
 func (c *fakeCluster) fetchStatus() *wire.ClusterStatus {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), 3*time.Second)
 	defer cancel()
-	status, err := FetchStatus(ctx, c.pool, c.listAddresses())
+	status, err := adminclient.FetchStatus(ctx, c.pool, c.listAddresses())
 	if err != nil {
 		c.t.Fatal(err)
 	}
@@ -142,7 +144,7 @@ func (n *fakeNode) ClusterState() *wire.ClusterState {
 
 func (n *fakeNode) IsMetadataLeader() (isLeader bool) {
 	c := n.cluster
-	c.runLocked(func() { isLeader = c.model != nil && !c.isMetadataDown && c.model.shards[0].leaderNodeID == n.node.Id })
+	c.runLocked(func() { isLeader = c.model != nil && !c.isMetadataDown && c.model.Shards[0].LeaderNodeID == n.node.Id })
 	return isLeader
 }
 
@@ -166,7 +168,7 @@ func (n *fakeNode) handleCall(call *transport.Call) {
 		case wire.Method_METHOD_BOOTSTRAP:
 			n.state = decodeRequest(c.t, call, &wire.BootstrapRequest{}).State
 			if c.model == nil {
-				c.model = newModelFromState(c.t, 1, n.state, Config{})
+				c.model = clustermodel.NewFromState(c.t, 1, n.state)
 			}
 			call.Reply(&wire.AdminResponse{})
 		case wire.Method_METHOD_PUSH_CLUSTER_STATE:
@@ -185,7 +187,7 @@ func (n *fakeNode) handleCall(call *transport.Call) {
 				call.Reply(c.answerSplit())
 				return
 			} else {
-				c.model.applyStep(request)
+				c.model.ApplyStep(request)
 			}
 			call.Reply(&wire.AdminResponse{})
 		default:
@@ -198,7 +200,7 @@ func (n *fakeNode) buildReport() *wire.NodeReport {
 	c := n.cluster
 	report := &wire.NodeReport{}
 	if c.model != nil {
-		reports := c.model.buildReports()
+		reports := c.model.BuildReports()
 		if index := slices.IndexFunc(reports, func(r *wire.NodeReport) bool { return r.Node.Id == n.node.Id }); index >= 0 {
 			report = reports[index]
 		}
@@ -212,7 +214,7 @@ func (n *fakeNode) buildReport() *wire.NodeReport {
 
 func (n *fakeNode) executeOperation(operation *wire.Operation) *wire.Result {
 	c := n.cluster
-	switch leaderNodeID := c.model.shards[0].leaderNodeID; {
+	switch leaderNodeID := c.model.Shards[0].LeaderNodeID; {
 	case c.isMetadataDown:
 		return &wire.Result{Code: wire.CodeNotLeader}
 	case leaderNodeID != n.node.Id:
@@ -227,13 +229,13 @@ func (n *fakeNode) executeOperation(operation *wire.Operation) *wire.Result {
 		return &wire.Result{Code: wire.CodeConditionFailed}
 	}
 	c.value, c.keyVersion = operation.Value, c.keyVersion+1
-	c.model.state = &wire.ClusterState{}
-	if err := c.model.state.UnmarshalVT(c.value); err != nil {
+	c.model.State = &wire.ClusterState{}
+	if err := c.model.State.UnmarshalVT(c.value); err != nil {
 		c.t.Error(err)
 	}
-	for _, node := range c.model.state.Nodes {
-		if c.model.nodes[node.Id] == nil {
-			c.model.nodes[node.Id] = &modelNode{}
+	for _, node := range c.model.State.Nodes {
+		if c.model.Nodes[node.Id] == nil {
+			c.model.Nodes[node.Id] = &clustermodel.Node{}
 		}
 	}
 	if c.lostPutResponseCount > 0 {

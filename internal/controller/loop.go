@@ -10,6 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kiwave/kvgate/internal/adminclient"
+	"github.com/kiwave/kvgate/internal/contexttime"
+	"github.com/kiwave/kvgate/internal/placement"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -31,7 +34,7 @@ const (
 // controlLoop is the state of one period as the metadata leader.
 type controlLoop struct {
 	*Service
-	history          *history
+	history          *placement.History
 	reports          reportCache
 	relays           relayTable
 	nodeVersions     nodeVersions
@@ -44,7 +47,7 @@ type controlLoop struct {
 
 func (s *Service) runControlLoop() {
 	var loop *controlLoop
-	for sleepContext(s.ctx, s.config.ActivePollInterval) {
+	for contexttime.Sleep(s.ctx, s.config.ActivePollInterval) {
 		state := s.config.Node.ClusterState()
 		if state == nil || !s.config.Node.IsMetadataLeader() {
 			loop = nil
@@ -52,7 +55,7 @@ func (s *Service) runControlLoop() {
 			continue
 		}
 		if loop == nil {
-			loop = &controlLoop{Service: s, history: newHistory(s.config)}
+			loop = &controlLoop{Service: s, history: placement.NewHistory(s.config.Policy)}
 		}
 		if state.Version > loop.stateVersion || !time.Now().Before(loop.nextRoundAt) {
 			loop.runRound()
@@ -63,35 +66,35 @@ func (s *Service) runControlLoop() {
 // runRound waits for its steps, so the next round's reports reflect them and no step needs tracking.
 func (l *controlLoop) runRound() {
 	state, _ := l.loadState()
-	addresses := listAddresses(state)
+	addresses := topology.ListAddresses(state)
 	reports := l.pollReports(addresses)
 	viewStartedAt := time.Now()
-	view := newClusterView(state, reports)
-	view.markRelayedNodes(l.relays)
+	view := placement.NewClusterView(state, reports)
+	view.MarkRelayedNodes(func(address string) bool { return l.relays[address].isWorking })
 	planningTime := time.Since(viewStartedAt)
 	if l.ctx.Err() != nil || !l.config.Node.IsMetadataLeader() {
 		return
 	}
-	l.stateVersion = view.state.Version
+	l.stateVersion = view.State.Version
 	l.metrics.view.Store(view)
 	// A leader must know a node's address before it can add a learner there.
 	l.pushOutdatedNodes(view)
 	l.raiseEntryVersion(view)
 
 	now := time.Now()
-	l.logMismatches(l.history.observeView(view, now))
-	planned := planSteps(view, l.history, now)
-	l.history.recordSteps(planned.steps, now)
+	l.logMismatches(l.history.ObserveView(view, now))
+	planned := placement.PlanSteps(view, l.history, now)
+	l.history.RecordSteps(planned.Steps, now)
 	planningTime += time.Since(now)
-	steps := l.fencePromotions(planned.steps)
-	if failedCount := l.executeSteps(steps); len(planned.steps) > 0 && failedCount == len(steps) {
+	steps := l.fencePromotions(planned.Steps)
+	if failedCount := l.executeSteps(steps); len(planned.Steps) > 0 && failedCount == len(steps) {
 		l.failedRoundCount++
 	} else {
 		l.failedRoundCount = 0
 	}
 
 	hasRetired := l.retireNodes(view)
-	isActive := planned.inProgress || len(planned.steps) > 0 || hasRetired
+	isActive := planned.InProgress || len(planned.Steps) > 0 || hasRetired
 	if !isActive || now.Sub(l.shardsSyncedAt) >= l.config.ShardSyncInterval {
 		l.syncShards(view)
 	}
@@ -116,10 +119,10 @@ func (l *controlLoop) loadState() (state *wire.ClusterState, isCurrent bool) {
 }
 
 // listOutdatedAddresses chooses at random, so that nodes that cannot store the state starve no others.
-func listOutdatedAddresses(view *clusterView) []string {
+func listOutdatedAddresses(view *placement.ClusterView) []string {
 	var addresses []string
-	for _, node := range view.nodes {
-		if node.isLive() && node.report.ClusterStateVersion < view.state.Version {
+	for _, node := range view.Nodes {
+		if node.IsLive() && node.Report.ClusterStateVersion < view.State.Version {
 			addresses = append(addresses, node.Address)
 		}
 	}
@@ -127,29 +130,29 @@ func listOutdatedAddresses(view *clusterView) []string {
 	return addresses[:min(len(addresses), maxFullPushesPerRound)]
 }
 
-func (l *controlLoop) logMismatches(mismatches []checksumMismatch) {
+func (l *controlLoop) logMismatches(mismatches []placement.ChecksumMismatch) {
 	for _, mismatch := range mismatches {
 		l.metrics.checksumMismatches.Inc()
-		logger := l.config.Logger.With("shard_id", mismatch.shardID, "checksum_index", mismatch.checksumIndex)
+		logger := l.config.Logger.With("shard_id", mismatch.ShardID, "checksum_index", mismatch.ChecksumIndex)
 		switch {
-		case mismatch.corruptNodeName == "":
+		case mismatch.CorruptNodeName == "":
 			logger.Error("replica checksums differ and no two replicas outvote a third")
-		case mismatch.hasDiverged:
-			logger.Error("replica checksum or key version differs from the leader's; rebuilding the replica", "node", mismatch.corruptNodeName)
+		case mismatch.HasDiverged:
+			logger.Error("replica checksum or key version differs from the leader's; rebuilding the replica", "node", mismatch.CorruptNodeName)
 		default:
-			logger.Error("replica checksum differs from the other replicas; rebuilding the replica", "node", mismatch.corruptNodeName)
+			logger.Error("replica checksum differs from the other replicas; rebuilding the replica", "node", mismatch.CorruptNodeName)
 		}
 	}
 }
 
 // executeSteps returns the number of steps that failed. The next round plans them again if they are
 // still needed. Concurrency is bounded per node, so a slow node delays no other node's steps.
-func (l *controlLoop) executeSteps(steps []step) int {
+func (l *controlLoop) executeSteps(steps []placement.Step) int {
 	ctx, cancel := context.WithTimeout(l.ctx, l.config.StepTimeout)
 	defer cancel()
 	indexesByAddress := map[string][]int{}
 	for index, planned := range steps {
-		indexesByAddress[planned.address] = append(indexesByAddress[planned.address], index)
+		indexesByAddress[planned.Address] = append(indexesByAddress[planned.Address], index)
 	}
 	failures := make([]error, len(steps))
 	var nodeGroup errgroup.Group
@@ -175,28 +178,28 @@ func (l *controlLoop) executeSteps(steps []step) int {
 	return failedCount
 }
 
-func (l *controlLoop) executeStep(ctx context.Context, planned step) error {
+func (l *controlLoop) executeStep(ctx context.Context, planned placement.Step) error {
 	err := ctx.Err()
-	if planned.request.StateVersion = l.stateVersion; err == nil && l.relays[planned.address].isWorking {
-		relayed := &wire.RelayRequest{Address: planned.address, Request: &wire.RelayRequest_ShardAdmin{ShardAdmin: planned.request}}
-		_, err = callAdmin(ctx, l.pool, l.relays[planned.address].address, wire.Method_METHOD_RELAY, relayed)
+	if planned.Request.StateVersion = l.stateVersion; err == nil && l.relays[planned.Address].isWorking {
+		relayed := &wire.RelayRequest{Address: planned.Address, Request: &wire.RelayRequest_ShardAdmin{ShardAdmin: planned.Request}}
+		_, err = adminclient.CallAdmin(ctx, l.pool, l.relays[planned.Address].address, wire.Method_METHOD_RELAY, relayed)
 	} else if err == nil {
-		_, err = callAdmin(ctx, l.pool, planned.address, wire.Method_METHOD_SHARD_ADMIN, planned.request)
+		_, err = adminclient.CallAdmin(ctx, l.pool, planned.Address, wire.Method_METHOD_SHARD_ADMIN, planned.Request)
 	}
 	if err != nil {
-		return fmt.Errorf("%s (shard_id=%d, node %q): %w", planned.description, planned.request.ShardId, planned.subject.Name, err)
+		return fmt.Errorf("%s (shard_id=%d, node %q): %w", planned.Description, planned.Request.ShardId, planned.Subject.Name, err)
 	}
-	l.config.Logger.Info("controller step done", "step", planned.description, "shard_id", planned.request.ShardId, "node", planned.subject.Name)
+	l.config.Logger.Info("controller step done", "step", planned.Description, "shard_id", planned.Request.ShardId, "node", planned.Subject.Name)
 	return nil
 }
 
 // syncShards copies all newer descriptors of view into the cluster state, in one update.
-func (l *controlLoop) syncShards(view *clusterView) {
+func (l *controlLoop) syncShards(view *placement.ClusterView) {
 	var newer []*wire.ShardDescriptor
-	stored := topology.NewShardMap(view.state.Shards)
-	for _, shard := range view.shards {
-		if shard.descriptor != stored[shard.descriptor.ShardId] {
-			newer = append(newer, shard.descriptor)
+	stored := topology.NewShardMap(view.State.Shards)
+	for _, shard := range view.Shards {
+		if shard.Descriptor != stored[shard.Descriptor.ShardId] {
+			newer = append(newer, shard.Descriptor)
 		}
 	}
 	if len(newer) == 0 {

@@ -4,8 +4,9 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
 
+	"github.com/kiwave/kvgate/internal/adminclient"
+	"github.com/kiwave/kvgate/internal/placement"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -18,7 +19,7 @@ func (s *Service) commitChange(ctx context.Context, mutate func(*wire.ClusterSta
 	}
 	if next.Version != previous.Version {
 		// The previous addresses include a node that this change retires.
-		addresses := append(listAddresses(previous), listAddresses(next)...)
+		addresses := append(topology.ListAddresses(previous), topology.ListAddresses(next)...)
 		slices.Sort(addresses)
 		s.goroutines.Go(func() { s.pushState(s.ctx, next, topology.NewDelta(previous, next), slices.Compact(addresses)) })
 	}
@@ -28,11 +29,11 @@ func (s *Service) commitChange(ctx context.Context, mutate func(*wire.ClusterSta
 func (s *Service) joinNode(ctx context.Context, request *wire.JoinRequest) (*wire.ClusterState, error) {
 	joiner := request.Node
 	if err := topology.ValidateNode(joiner); err != nil {
-		return nil, newRequestError(wire.CodeInvalidArgument, "%v", err)
+		return nil, wire.NewRequestError(wire.CodeInvalidArgument, "%v", err)
 	}
 	cached := s.config.Node.ClusterState()
 	if request.ClusterId != 0 && request.ClusterId != cached.ClusterId {
-		return nil, newRequestError(wire.CodeInvalidArgument, "node %q has cluster_id=%016x, but this cluster has cluster_id=%016x",
+		return nil, wire.NewRequestError(wire.CodeInvalidArgument, "node %q has cluster_id=%016x, but this cluster has cluster_id=%016x",
 			joiner.Name, request.ClusterId, cached.ClusterId)
 	}
 	mutate := func(state *wire.ClusterState) error {
@@ -44,7 +45,7 @@ func (s *Service) joinNode(ctx context.Context, request *wire.JoinRequest) (*wir
 		report, err := s.verifyJoiner(ctx, joiner)
 		// The state makes a discarded node quarantine its data.
 		if err == nil && !state.IsDiscardedNode(joiner.Id, report.ClusterStateVersion) {
-			admitNode(state, joiner)
+			topology.AdmitNode(state, joiner)
 		}
 		return err
 	}
@@ -74,35 +75,15 @@ func (s *Service) verifyJoiner(ctx context.Context, joiner *wire.Node) (*wire.No
 	// The channel to a node that has just started may still be in its dial backoff.
 	ctx, cancel := context.WithTimeout(ctx, s.config.ReportTimeout)
 	defer cancel()
-	report, err := waitForReport(ctx, s.pool, joiner.Address)
+	report, err := adminclient.WaitForReport(ctx, s.pool, joiner.Address)
 	if err != nil {
 		return nil, fmt.Errorf("node %q is not reachable: %w", joiner.Name, err)
 	}
 	if present := report.GetNode(); present.GetId() != joiner.Id || !haveSameAttributes(present, joiner) {
-		return nil, newRequestError(wire.CodeConditionFailed, "address=%s belongs to node %q with node_id=%016x, not to node %q with node_id=%016x",
+		return nil, wire.NewRequestError(wire.CodeConditionFailed, "address=%s belongs to node %q with node_id=%016x, not to node %q with node_id=%016x",
 			joiner.Address, present.GetName(), present.GetId(), joiner.Name, joiner.Id)
 	}
 	return report, nil
-}
-
-// admitNode adds joiner or updates its attributes. It retires no earlier identity with the same name and
-// address, whose data directory may only be unmounted. See retirement.go. The drain of that identity continues,
-// because a failing disk that is being drained can make its node quarantine the data.
-func admitNode(state *wire.ClusterState, joiner *wire.Node) {
-	if known := state.FindNode(joiner.Id); known != nil {
-		known.Name, known.Zone, known.Address = joiner.Name, joiner.Zone, joiner.Address
-		return
-	}
-	admitted := &wire.Node{Id: joiner.Id, Name: joiner.Name, Zone: joiner.Zone, Address: joiner.Address}
-	for _, earlier := range slices.Backward(state.Nodes) {
-		if earlier.Name == joiner.Name && earlier.Address == joiner.Address && !earlier.IsRetired() {
-			if earlier.State == wire.NodeState_NODE_STATE_DRAINING && !earlier.IsRemoving() {
-				admitted.State = earlier.State
-			}
-			break
-		}
-	}
-	state.Nodes = append(state.Nodes, admitted)
 }
 
 func (s *Service) administerCluster(ctx context.Context, request *wire.ClusterAdminRequest) (*wire.ClusterState, error) {
@@ -132,15 +113,15 @@ func fenceWithoutView(state *wire.ClusterState, request *wire.ClusterAdminReques
 	switch action := request.Action.(type) {
 	case *wire.ClusterAdminRequest_DrainNode:
 		hasResult = func(node *wire.Node) bool {
-			return matchesNode(node, action.DrainNode) && node.State == wire.NodeState_NODE_STATE_DRAINING
+			return topology.MatchesNode(node, action.DrainNode) && node.State == wire.NodeState_NODE_STATE_DRAINING
 		}
 	case *wire.ClusterAdminRequest_UndrainNode:
 		hasResult = func(node *wire.Node) bool {
-			return matchesNode(node, action.UndrainNode) && node.State == wire.NodeState_NODE_STATE_ACTIVE
+			return topology.MatchesNode(node, action.UndrainNode) && node.State == wire.NodeState_NODE_STATE_ACTIVE
 		}
 	case *wire.ClusterAdminRequest_RemoveNode:
 		hasResult = func(node *wire.Node) bool {
-			return matchesNode(node, action.RemoveNode) && (node.IsRemoving() || node.IsRetired())
+			return topology.MatchesNode(node, action.RemoveNode) && (node.IsRemoving() || node.IsRetired())
 		}
 	}
 	if hasResult == nil || slices.ContainsFunc(state.Nodes, hasResult) {
@@ -153,9 +134,9 @@ func fenceWithoutView(state *wire.ClusterState, request *wire.ClusterAdminReques
 func (s *Service) applyAction(ctx context.Context, state *wire.ClusterState, request *wire.ClusterAdminRequest) error {
 	switch action := request.Action.(type) {
 	case *wire.ClusterAdminRequest_DrainNode:
-		return setNodeState(s.collectView(ctx, state), action.DrainNode, wire.NodeState_NODE_STATE_DRAINING)
+		return placement.SetNodeState(s.collectView(ctx, state), action.DrainNode, wire.NodeState_NODE_STATE_DRAINING)
 	case *wire.ClusterAdminRequest_UndrainNode:
-		return setNodeState(s.collectView(ctx, state), action.UndrainNode, wire.NodeState_NODE_STATE_ACTIVE)
+		return placement.SetNodeState(s.collectView(ctx, state), action.UndrainNode, wire.NodeState_NODE_STATE_ACTIVE)
 	case *wire.ClusterAdminRequest_ApplyConfig:
 		return reviseConfig(state, action.ApplyConfig, request.ExpectedRevision)
 	case *wire.ClusterAdminRequest_ChangeAccess:
@@ -171,34 +152,8 @@ func (s *Service) applyAction(ctx context.Context, state *wire.ClusterState, req
 	case *wire.ClusterAdminRequest_ReadState:
 		return nil
 	default:
-		return newRequestError(wire.CodeInvalidArgument, "the cluster administration request has no known action")
+		return wire.NewRequestError(wire.CodeInvalidArgument, "the cluster administration request has no known action")
 	}
-}
-
-// setNodeState changes a node in view.state.
-func setNodeState(view *clusterView, nameOrID string, nodeState wire.NodeState) error {
-	node, err := resolveNode(view, nameOrID)
-	if err != nil {
-		return err
-	}
-	if node.IsRetired() {
-		return newRequestError(wire.CodeConditionFailed, "node %q is retired", nameOrID)
-	}
-	if nodeState == wire.NodeState_NODE_STATE_DRAINING && node.State != nodeState {
-		// The identities at one address are one node.
-		remainingAddresses := map[string]bool{}
-		for _, other := range view.nodes {
-			if other.Address != node.Address && !other.isSuperseded() && other.State == wire.NodeState_NODE_STATE_ACTIVE {
-				remainingAddresses[other.Address] = true
-			}
-		}
-		if remainingCount := len(remainingAddresses); remainingCount < topology.ReplicationFactor {
-			return newRequestError(wire.CodeConditionFailed, "draining node %q would leave %d active nodes, but each shard needs %d; add a node first",
-				nameOrID, remainingCount, topology.ReplicationFactor)
-		}
-	}
-	node.State, node.RemovalRequested = nodeState, false
-	return nil
 }
 
 // commitRemoval commits the state removing first, under which the node's promotions are fenced, and
@@ -210,7 +165,7 @@ func (s *Service) commitRemoval(ctx context.Context, request *wire.ClusterAdminR
 			return err
 		}
 		view := s.collectView(ctx, state)
-		node, err := resolveNode(view, nameOrID)
+		node, err := placement.ResolveNode(view, nameOrID)
 		if err != nil {
 			return err
 		}
@@ -242,58 +197,42 @@ func (s *Service) commitRemoval(ctx context.Context, request *wire.ClusterAdminR
 
 // removeNode marks a node in view.state as removing, and with it the identities without replicas that it supersedes. It retires one
 // that is removing already and is a member of no shard: a shard can lose a second voter before the demotion commits.
-func removeNode(view *clusterView, nameOrID string) error {
-	node, err := resolveNode(view, nameOrID)
+func removeNode(view *placement.ClusterView, nameOrID string) error {
+	node, err := placement.ResolveNode(view, nameOrID)
 	if err != nil || node.IsRetired() {
 		return err
 	}
 	replicaCount := 0
-	for _, shard := range view.shards {
-		replica := shard.descriptor.FindReplicaOnNode(node.Id)
+	for _, shard := range view.Shards {
+		replica := shard.Descriptor.FindReplicaOnNode(node.Id)
 		if replica == nil {
 			continue
 		}
 		replicaCount++
-		if !node.isLive() && replica.IsVoter() && !shard.isAvailable() {
-			return newRequestError(wire.CodeConditionFailed, "node %q is a voter of shard_id=%d, which is unavailable and may need that disk; restore the shard first",
-				nameOrID, shard.descriptor.ShardId)
+		if !node.IsLive() && replica.IsVoter() && !shard.IsAvailable() {
+			return wire.NewRequestError(wire.CodeConditionFailed, "node %q is a voter of shard_id=%d, which is unavailable and may need that disk; restore the shard first",
+				nameOrID, shard.Descriptor.ShardId)
 		}
 	}
-	if node.isLive() && replicaCount > 0 {
-		return newRequestError(wire.CodeConditionFailed, "node %q is live and has %d replicas; drain it and wait until it has none", nameOrID, replicaCount)
+	if node.IsLive() && replicaCount > 0 {
+		return wire.NewRequestError(wire.CodeConditionFailed, "node %q is live and has %d replicas; drain it and wait until it has none", nameOrID, replicaCount)
 	}
-	if node.IsRemoving() && node.memberShardCount == 0 && (node.isLive() || view.hasCurrentDescriptors) {
+	if node.IsRemoving() && node.MemberShardCount == 0 && (node.IsLive() || view.HasCurrentDescriptors) {
 		node.State = wire.NodeState_NODE_STATE_RETIRED
 		return nil
 	}
-	for _, other := range view.nodes {
-		if other == node || other.representative == node && !other.IsRetired() && other.memberShardCount == 0 {
+	for _, other := range view.Nodes {
+		if other == node || other.Representative == node && !other.IsRetired() && other.MemberShardCount == 0 {
 			other.MarkRemoving()
 		}
 	}
 	return nil
 }
 
-// resolveNode returns the one node in view.state that matches nameOrID. It returns a retired or superseded node only
-// if no other node matches.
-func resolveNode(view *clusterView, nameOrID string) (*nodeView, error) {
-	var match *nodeView
-	for _, node := range view.nodes[:len(view.state.Nodes)] {
-		switch {
-		case !matchesNode(node.Node, nameOrID):
-		case match == nil || match.IsRetired() || match.isSuperseded() && !node.IsRetired():
-			match = node
-		case !node.IsRetired() && !node.isSuperseded():
-			return nil, newRequestError(wire.CodeInvalidArgument, "node %q is ambiguous: use the node ID %016x or %016x", nameOrID, match.Id, node.Id)
-		}
+// checkStateVersion accepts any state if expectedVersion is 0.
+func checkStateVersion(state *wire.ClusterState, expectedVersion uint64) error {
+	if expectedVersion != 0 && expectedVersion != state.Version {
+		return wire.NewRequestError(wire.CodeRequestFenced, "the cluster state has version=%d, expected %d", state.Version, expectedVersion)
 	}
-	if match == nil {
-		return nil, newRequestError(wire.CodeNotFound, "no node has the name or ID %.128q", nameOrID)
-	}
-	return match, nil
-}
-
-func matchesNode(node *wire.Node, nameOrID string) bool {
-	nodeID, err := strconv.ParseUint(nameOrID, 16, 64)
-	return node.GetName() == nameOrID || err == nil && node.GetId() == nodeID
+	return nil
 }

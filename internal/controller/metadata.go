@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/adminclient"
+	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -19,13 +21,11 @@ const (
 	metadataAttemptTimeout = time.Second
 )
 
-var errOutcomeUnknown = errors.New("the change may or may not have been applied")
-
 // metadataStore reads and writes the cluster state in the metadata shard.
 type metadataStore struct {
 	node LocalNode
 	pool *transport.Pool
-	// leaderNodeID is the node that is tried first, or 0.
+	// LeaderNodeID is the node that is tried first, or 0.
 	leaderNodeID atomic.Uint64
 	// failedNodeID is the node on which the last attempt timed out or failed, or 0.
 	failedNodeID atomic.Uint64
@@ -97,7 +97,7 @@ func (m *metadataStore) updateState(ctx context.Context, mutate func(*wire.Clust
 	for {
 		current, keyVersion, err := m.readState(ctx)
 		if err != nil && outcomeUnknown {
-			return nil, nil, fmt.Errorf("%w: %w", errOutcomeUnknown, err)
+			return nil, nil, fmt.Errorf("%w: %w", adminclient.ErrOutcomeUnknown, err)
 		} else if err != nil {
 			return nil, nil, err
 		}
@@ -107,7 +107,7 @@ func (m *metadataStore) updateState(ctx context.Context, mutate func(*wire.Clust
 		next = current.CloneVT()
 		if err := mutate(next); err != nil && outcomeUnknown {
 			// A rejection would claim that nothing has changed.
-			return nil, nil, fmt.Errorf("%w: %s", errOutcomeUnknown, err.Error())
+			return nil, nil, fmt.Errorf("%w: %s", adminclient.ErrOutcomeUnknown, err.Error())
 		} else if err != nil {
 			return nil, nil, err
 		}
@@ -146,7 +146,7 @@ func newConditionalPut(state *wire.ClusterState, keyVersion uint64) (*wire.Opera
 		return nil, fmt.Errorf("encode the cluster state: %w", err)
 	}
 	if len(value) > wire.MaxValueBytes {
-		return nil, newRequestError(wire.CodeTooLarge, "the cluster state would be %d bytes, the limit is %d", len(value), wire.MaxValueBytes)
+		return nil, wire.NewRequestError(wire.CodeTooLarge, "the cluster state would be %d bytes, the limit is %d", len(value), wire.MaxValueBytes)
 	}
 	return &wire.Operation{
 		Type:    wire.OpPut,
@@ -185,7 +185,7 @@ func (m *metadataStore) executeOperation(ctx context.Context, operation *wire.Op
 				candidates = append([]uint64{leader.NodeId}, candidates...)
 			}
 		}
-		sleepContext(ctx, retryDelay)
+		contexttime.Sleep(ctx, adminclient.RetryDelay)
 	}
 	return nil, fmt.Errorf("the metadata shard is unavailable: %w", errors.Join(ctx.Err(), lastErr))
 }

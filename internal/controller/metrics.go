@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kiwave/kvgate/internal/placement"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -12,7 +13,7 @@ import (
 // reports that its control loop collects anyway, so a scrape sends no request.
 type metrics struct {
 	// view is that of the most recent round, or nil unless this node runs the control loop.
-	view               atomic.Pointer[clusterView]
+	view               atomic.Pointer[placement.ClusterView]
 	steps              *prometheus.CounterVec
 	checksumMismatches prometheus.Counter
 	gauges             []clusterGauge
@@ -42,16 +43,16 @@ func newMetrics() *metrics {
 		return int(s.UnderReplicatedShardCount)
 	})
 	addGauge("shared_zone_shards", "Shards with two voters in one zone.", func(s *wire.ClusterStatus) int {
-		return countMatches(s.Shards, func(shard *wire.ShardSummary) bool { return shard.SharedZone != "" })
+		return placement.CountMatches(s.Shards, func(shard *wire.ShardSummary) bool { return shard.SharedZone != "" })
 	})
 	addGauge("copying_shards", "Shards with a learner on a live node.", func(s *wire.ClusterStatus) int {
-		return countMatches(s.Shards, func(shard *wire.ShardSummary) bool { return len(shard.LearnerNodeIds) > 0 })
+		return placement.CountMatches(s.Shards, func(shard *wire.ShardSummary) bool { return len(shard.LearnerNodeIds) > 0 })
 	})
 	addGauge("storage_nodes", "Storage nodes that are neither retired nor replaced.", func(s *wire.ClusterStatus) int {
-		return countMatches(s.Nodes, func(node *wire.NodeStatus) bool { return !isOutOfUse(node) })
+		return placement.CountMatches(s.Nodes, func(node *wire.NodeStatus) bool { return !placement.IsOutOfUse(node) })
 	})
 	addGauge("unreachable_storage_nodes", "Storage nodes that are neither retired nor replaced, and sent no report.", func(s *wire.ClusterStatus) int {
-		return countMatches(s.Nodes, func(node *wire.NodeStatus) bool { return !isOutOfUse(node) && !node.Live })
+		return placement.CountMatches(s.Nodes, func(node *wire.NodeStatus) bool { return !placement.IsOutOfUse(node) && !node.Live })
 	})
 	addGauge("gateways", "Gateways that clients can discover.", func(s *wire.ClusterStatus) int { return len(s.GatewayAddresses) })
 	addGauge("lost_gateways", "Gateways that left without draining and were not dismissed.", func(s *wire.ClusterStatus) int { return len(s.LostGateways) })
@@ -81,18 +82,9 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	if view == nil {
 		return
 	}
-	if status := summarizeStatus(view); status.Error == "" {
+	if status := placement.SummarizeStatus(view); status.Error == "" {
 		for _, gauge := range m.gauges {
 			samples <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, float64(gauge.getValue(status)))
 		}
 	}
-}
-
-func countMatches[T any](values []T, matches func(T) bool) (count int) {
-	for _, value := range values {
-		if matches(value) {
-			count++
-		}
-	}
-	return count
 }

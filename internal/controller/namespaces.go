@@ -8,13 +8,13 @@ import (
 // changeNamespaces replaces state.Config.
 func changeNamespaces(state *wire.ClusterState, change *wire.NamespaceChange) error {
 	if !wire.RuleNamespaceLifeCycle.IsActive(state.EntryVersion) {
-		return newRequestError(wire.CodeConditionFailed,
+		return wire.NewRequestError(wire.CodeConditionFailed,
 			"the cluster has entry_version=%d, which can neither restore nor drop a namespace; upgrade every "+
 				"storage node first", state.EntryVersion)
 	}
 	revised, err := topology.ChangeNamespaces(state.Config, change)
 	if err != nil {
-		return newRequestError(wire.CodeConditionFailed, "%v", err)
+		return wire.NewRequestError(wire.CodeConditionFailed, "%v", err)
 	}
 	state.Config = revised
 	return nil

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kiwave/kvgate/internal/adminclient"
+	"github.com/kiwave/kvgate/internal/placement"
+	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -36,7 +39,7 @@ func (l *controlLoop) pollReports(addresses []string) []*wire.NodeReport {
 		}
 	}
 	l.reports.evictReports(addresses)
-	reports := updateReports(l.ctx, l.pool, addresses, l.config.ReportTimeout, l.reports.byAddress)
+	reports := adminclient.UpdateReports(l.ctx, l.pool, addresses, l.config.ReportTimeout, l.reports.byAddress)
 	l.reports.storeReports(reports)
 	group.Wait()
 
@@ -71,7 +74,7 @@ func (s *Service) fetchRelayedReport(relayAddress, address string) *wire.NodeRep
 }
 
 // pushOutdatedNodes sends view.state to some of the live nodes that lack it. The next round repeats a push that fails.
-func (l *controlLoop) pushOutdatedNodes(view *clusterView) {
+func (l *controlLoop) pushOutdatedNodes(view *placement.ClusterView) {
 	ctx, cancel := context.WithTimeout(l.ctx, l.config.ReportTimeout)
 	defer cancel()
 	var group sync.WaitGroup
@@ -79,13 +82,13 @@ func (l *controlLoop) pushOutdatedNodes(view *clusterView) {
 	var directAddresses []string
 	for _, address := range listOutdatedAddresses(view) {
 		if via := l.relays[address]; via.isWorking {
-			request := &wire.RelayRequest{Address: address, Request: &wire.RelayRequest_PushClusterState{PushClusterState: view.state}}
-			group.Go(func() { _, _ = callAdmin(ctx, l.pool, via.address, wire.Method_METHOD_RELAY, request) })
+			request := &wire.RelayRequest{Address: address, Request: &wire.RelayRequest_PushClusterState{PushClusterState: view.State}}
+			group.Go(func() { _, _ = adminclient.CallAdmin(ctx, l.pool, via.address, wire.Method_METHOD_RELAY, request) })
 		} else {
 			directAddresses = append(directAddresses, address)
 		}
 	}
-	l.pushState(ctx, view.state, nil, directAddresses)
+	l.pushState(ctx, view.State, nil, directAddresses)
 }
 
 func (s *Service) startRelay(call *transport.Call) {
@@ -110,7 +113,7 @@ func (s *Service) startRelay(call *transport.Call) {
 
 // relayRequest calls only the members of the cluster.
 func (s *Service) relayRequest(request *wire.RelayRequest) (transport.Marshaler, error) {
-	if !slices.Contains(listAddresses(s.config.Node.ClusterState()), request.Address) {
+	if !slices.Contains(topology.ListAddresses(s.config.Node.ClusterState()), request.Address) {
 		return nil, fmt.Errorf("address=%.128q is not that of a member", request.Address)
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, s.config.StepTimeout)
@@ -118,7 +121,7 @@ func (s *Service) relayRequest(request *wire.RelayRequest) (transport.Marshaler,
 	response := &wire.AdminResponse{}
 	switch relayed := request.Request.(type) {
 	case *wire.RelayRequest_NodeReport:
-		return fetchReport(ctx, s.pool, request.Address, s.config.ReportTimeout, nil)
+		return adminclient.FetchReport(ctx, s.pool, request.Address, s.config.ReportTimeout, nil)
 	case *wire.RelayRequest_ShardAdmin:
 		return response, s.pool.Get(request.Address).Call(ctx, wire.Method_METHOD_SHARD_ADMIN, relayed.ShardAdmin, response)
 	case *wire.RelayRequest_PushClusterState:

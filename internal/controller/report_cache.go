@@ -1,6 +1,8 @@
 package controller
 
-import "github.com/kiwave/kvgate/internal/wire"
+import (
+	"github.com/kiwave/kvgate/internal/wire"
+)
 
 // maxRefreshedReplicaCount bounds the unchanged replicas that one round fetches again for their usage.
 const maxRefreshedReplicaCount = 1024

@@ -23,7 +23,9 @@ func TestReportCacheRefreshesEveryNodeInTurn(t *testing.T) {
 		cache.storeReports(reports)
 		cache.evictReports(addresses)
 		for _, address := range addresses {
-			refreshCounts[address] += toInt(cache.byAddress[address] == nil)
+			if cache.byAddress[address] == nil {
+				refreshCounts[address]++
+			}
 		}
 	}
 	for address, refreshCount := range refreshCounts {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/placement"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -15,88 +16,11 @@ import (
 
 var errStaleView = errors.New("the cluster state has changed since the reports were collected")
 
-// resolveMemberships counts each node's shards. An abandoned shard cannot change, so its descriptor is current,
-// and a removed node does not wait to leave it.
-func (v *clusterView) resolveMemberships() {
-	v.hasCurrentDescriptors = true
-	for _, shard := range v.shards {
-		v.hasCurrentDescriptors = v.hasCurrentDescriptors && (shard.isAvailable() || shard.isAbandoned())
-		for _, voter := range shard.voters {
-			voter.node.memberShardCount++
-			voter.node.voterShardCount++
-		}
-		for _, learner := range shard.learners {
-			learner.node.memberShardCount += toInt(!learner.node.IsRemoving() || !shard.isAbandoned())
-		}
-	}
-}
-
-// resolveSuccessors links each node that is down to the live identity with its name and address. The two are
-// data directories of one process, and either can run next. If all are down, the last one that has replicas, or else
-// the last one, represents those without replicas. It is no successor, because one of those may be about to report.
-func (v *clusterView) resolveSuccessors() {
-	type endpoint struct{ name, address string }
-	computeRank := func(node *nodeView) int { return 2*toInt(node.isLive()) + toInt(node.memberShardCount > 0) }
-	currentByEndpoint := map[endpoint]*nodeView{}
-	for _, node := range v.nodes {
-		key := endpoint{node.Name, node.Address}
-		if current := currentByEndpoint[key]; !node.IsRetired() && (current == nil || computeRank(node) >= computeRank(current)) {
-			currentByEndpoint[key] = node
-		}
-	}
-	for _, node := range v.nodes {
-		current := currentByEndpoint[endpoint{node.Name, node.Address}]
-		if current != nil && current != node && !node.isLive() && (current.isLive() || node.memberShardCount == 0) {
-			node.representative = current
-			if current.isLive() {
-				node.successor = current
-			}
-		}
-	}
-	for _, shard := range v.shards {
-		for _, voter := range shard.voters {
-			if voter.node.isReplaced() && !shard.isAvailable() {
-				voter.node.successor.displacesRequiredVoter = true
-			}
-		}
-	}
-}
-
-// isReplaced reports whether another identity runs instead of the node, which is not retired yet.
-func (n *nodeView) isReplaced() bool { return n.successor != nil && !n.IsRetired() }
-
-// isSuperseded reports whether the node's name means another identity to an operator. It holds for a replaced node.
-func (n *nodeView) isSuperseded() bool { return n.representative != nil && !n.IsRetired() }
-
-// hasDeparted reports whether the node is not expected to return, so that its repair starts without a delay.
-func (n *nodeView) hasDeparted() bool {
-	return n.IsRetired() || n.isReplaced() || n.IsRemoving() && !n.isLive()
-}
-
-// isAbandoned reports whether all voters are retired, so that the shard stays unavailable for good.
-func (s *shardView) isAbandoned() bool {
-	return !slices.ContainsFunc(s.voters, func(voter *replicaView) bool { return !voter.node.IsRetired() })
-}
-
-// listRetirableNodes returns the removed and the replaced nodes that are members of no shard, so that config_index
-// refuses any promotion of theirs that is in flight. A replaced node that returns before then catches up, and needs no
-// rebuild.
-func (v *clusterView) listRetirableNodes() []*wire.Node {
-	var retirable []*wire.Node
-	for _, node := range v.nodes {
-		isCandidate := node.IsRemoving() || node.isReplaced()
-		if isCandidate && v.hasCurrentDescriptors && node.memberShardCount == 0 {
-			retirable = append(retirable, node.Node)
-		}
-	}
-	return retirable
-}
-
 // retireNodes reports whether it retired a node or announced that. It commits only on view.state, which was read before
 // the reports were collected, so fencePromotions invalidates a view of any age. The retirement of a replaced node
 // needs a second view, which follows its announcement, so that no other node's promotion needs the fence.
-func (l *controlLoop) retireNodes(view *clusterView) bool {
-	retirable := view.listRetirableNodes()
+func (l *controlLoop) retireNodes(view *placement.ClusterView) bool {
+	retirable := view.ListRetirableNodes()
 	if len(retirable) == 0 {
 		return false
 	}
@@ -106,7 +30,7 @@ func (l *controlLoop) retireNodes(view *clusterView) bool {
 		for _, candidate := range retirable {
 			switch node := state.FindNode(candidate.Id); {
 			case node.IsRetired():
-			case state.Version != view.state.Version:
+			case state.Version != view.State.Version:
 				return errStaleView
 			case isRetirementCandidate(node):
 				node.State = wire.NodeState_NODE_STATE_RETIRED
@@ -126,20 +50,20 @@ func (l *controlLoop) retireNodes(view *clusterView) bool {
 
 // fencePromotions raises the state's version if steps promote a node that another view can show as retirable,
 // because a promotion changes only its shard. It returns steps without those promotions if the commit fails.
-func (l *controlLoop) fencePromotions(steps []step) []step {
+func (l *controlLoop) fencePromotions(steps []placement.Step) []placement.Step {
 	if !slices.ContainsFunc(steps, isPromotion) {
 		return steps
 	}
 	// This read follows the reports, so a node that becomes a candidate later is a member in every view of it.
 	current, isCurrent := l.loadState()
 	storedShards := topology.NewShardMap(current.Shards)
-	needsFence := func(planned step) bool {
-		node := current.FindNode(planned.subject.Id)
+	needsFence := func(planned placement.Step) bool {
+		node := current.FindNode(planned.Subject.Id)
 		if !isPromotion(planned) || node == nil || node.IsRetired() {
 			return isPromotion(planned) && node != nil
 		}
 		// Every view that can still commit starts from a descriptor that is no older than the stored one.
-		isStored := storedShards[planned.request.ShardId].FindReplicaOnNode(node.Id).GetId() == planned.request.GetChangeReplicas().PromoteReplicaId
+		isStored := storedShards[planned.Request.ShardId].FindReplicaOnNode(node.Id).GetId() == planned.Request.GetChangeReplicas().PromoteReplicaId
 		// The cache can lack an announcement.
 		return !isStored && (isRetirementCandidate(node) || !isCurrent && hasOtherIdentity(current, node))
 	}
@@ -149,7 +73,9 @@ func (l *controlLoop) fencePromotions(steps []step) []step {
 	ctx, cancel := context.WithTimeout(l.ctx, l.config.StepTimeout)
 	defer cancel()
 	_, err := l.commitChange(ctx, func(state *wire.ClusterState) error {
-		if slices.ContainsFunc(steps, func(planned step) bool { return needsFence(planned) && state.FindNode(planned.subject.Id).IsRetired() }) {
+		if slices.ContainsFunc(steps, func(planned placement.Step) bool {
+			return needsFence(planned) && state.FindNode(planned.Subject.Id).IsRetired()
+		}) {
 			return errStaleView
 		}
 		state.Version++
@@ -178,6 +104,6 @@ func hasOtherIdentity(state *wire.ClusterState, node *wire.Node) bool {
 	})
 }
 
-func isPromotion(planned step) bool {
-	return planned.request.GetChangeReplicas().GetPromoteReplicaId() != 0
+func isPromotion(planned placement.Step) bool {
+	return planned.Request.GetChangeReplicas().GetPromoteReplicaId() != 0
 }

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -14,11 +14,7 @@ import (
 const (
 	// maxConcurrentUpdates bounds the join and administration requests in progress on one node.
 	maxConcurrentUpdates = 256
-	updateTimeout        = 10 * time.Second
-	retryDelay           = 50 * time.Millisecond
 )
-
-var errNotMember = errors.New("the node does not belong to a cluster yet")
 
 // Service is the control plane on one storage node.
 type Service struct {
@@ -115,25 +111,13 @@ func (s *Service) startUpdate(call *transport.Call, request interface{ Unmarshal
 			return
 		}
 		if s.config.Node.ClusterState() == nil {
-			call.Reply(newAdminResponse(nil, errNotMember))
+			call.Reply(newAdminResponse(nil, adminclient.ErrNotMember))
 			return
 		}
-		ctx, cancel := context.WithTimeout(s.ctx, updateTimeout)
+		ctx, cancel := context.WithTimeout(s.ctx, adminclient.UpdateTimeout)
 		defer cancel()
 		call.Reply(newAdminResponse(update(ctx)))
 	})
-}
-
-// RequestError is a rejection that a retry does not change.
-type RequestError struct {
-	Code    wire.Code
-	Message string
-}
-
-func (e *RequestError) Error() string { return e.Message }
-
-func newRequestError(code wire.Code, format string, arguments ...any) error {
-	return &RequestError{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
 func newAdminResponse(state *wire.ClusterState, err error) *wire.AdminResponse {
@@ -141,22 +125,10 @@ func newAdminResponse(state *wire.ClusterState, err error) *wire.AdminResponse {
 		return &wire.AdminResponse{State: state}
 	}
 	code := wire.CodeUnavailable
-	if rejection, ok := errors.AsType[*RequestError](err); ok {
+	if rejection, ok := errors.AsType[*wire.RequestError](err); ok {
 		code = rejection.Code
-	} else if errors.Is(err, errOutcomeUnknown) {
+	} else if errors.Is(err, adminclient.ErrOutcomeUnknown) {
 		code = wire.CodeOutcomeUnknown
 	}
 	return wire.NewAdminFailure(code, "%v", err)
-}
-
-// sleepContext waits for duration and reports whether ctx is still active.
-func sleepContext(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -9,6 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/adminclient"
+	"github.com/kiwave/kvgate/internal/placement"
+	"github.com/kiwave/kvgate/internal/testing/clustermodel"
+	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -37,29 +41,29 @@ func newRemoveRequest(name string) *wire.ClusterAdminRequest {
 func TestBootstrapWaitsForNodesAndRunsOnce(t *testing.T) {
 	runWithCluster(t, 2, func(t *testing.T, c *fakeCluster) {
 		addresses := append(c.listAddresses(), "storage-2:7400")
-		requireErrorText(t, Bootstrap(t.Context(), c.network.Host("client"), addresses[:2], 12), "node_count=2")
+		requireErrorText(t, adminclient.Bootstrap(t.Context(), c.network.Host("client"), addresses[:2], 12), "node_count=2")
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		requireErrorText(t, Bootstrap(ctx, c.network.Host("client"), addresses, 12), "address=storage-2:7400")
-		_, err := FetchStatus(t.Context(), c.pool, addresses[:2])
+		requireErrorText(t, adminclient.Bootstrap(ctx, c.network.Host("client"), addresses, 12), "address=storage-2:7400")
+		_, err := adminclient.FetchStatus(t.Context(), c.pool, addresses[:2])
 		requireErrorText(t, err, "does not belong to a cluster")
 
 		result := make(chan error)
-		go func() { result <- Bootstrap(t.Context(), c.network.Host("client"), addresses, 12) }()
+		go func() { result <- adminclient.Bootstrap(t.Context(), c.network.Host("client"), addresses, 12) }()
 		time.Sleep(5 * time.Second)
-		c.startNode(newTestNode(2, 3))
+		c.startNode(clustermodel.NewNode(2, 3))
 		requireNoError(t, <-result)
 		status := c.fetchStatus()
 		requireEqual(t, "shard_count", status.ShardCount, 12)
 		requireEqual(t, "under_replicated_shard_count", status.UnderReplicatedShardCount, 0)
 
-		c.startNode(newTestNode(3, 3))
-		err = Bootstrap(t.Context(), c.network.Host("client"), c.listAddresses()[1:], 12)
-		requireEqual(t, "is ErrAlreadyInitialized", errors.Is(err, ErrAlreadyInitialized), true)
+		c.startNode(clustermodel.NewNode(3, 3))
+		err = adminclient.Bootstrap(t.Context(), c.network.Host("client"), c.listAddresses()[1:], 12)
+		requireEqual(t, "is ErrAlreadyInitialized", errors.Is(err, adminclient.ErrAlreadyInitialized), true)
 		requireEqual(t, "state of the empty node", c.nodes[3].ClusterState(), nil)
 
 		c.runLocked(func() { c.modifyReport = func(report *wire.NodeReport) { report.ClusterId = report.Node.Id } })
-		requireErrorText(t, Bootstrap(t.Context(), c.network.Host("client"), addresses, 12), "different clusters")
+		requireErrorText(t, adminclient.Bootstrap(t.Context(), c.network.Host("client"), addresses, 12), "different clusters")
 	})
 }
 
@@ -68,7 +72,7 @@ func TestConcurrentJoinsSurviveUnknownOutcomes(t *testing.T) {
 		c.bootstrapCluster()
 		c.runLocked(func() { c.lostPutResponseCount = 3 })
 		for index := 3; index < 9; index++ {
-			c.startNode(newTestNode(index, 3))
+			c.startNode(clustermodel.NewNode(index, 3))
 		}
 		var group sync.WaitGroup
 		for index := range 12 {
@@ -84,7 +88,13 @@ func TestConcurrentJoinsSurviveUnknownOutcomes(t *testing.T) {
 		for _, n := range c.nodes {
 			requireEqual(t, "node count", len(n.ClusterState().Nodes), 9)
 		}
-		c.runLocked(func() { requireRange(t, "replica_count", c.model.requireRepaired().replicaCounts, 4, 5) })
+		c.runLocked(func() {
+			for nodeID, replicaCount := range c.model.RequireRepaired().ReplicaCounts {
+				if replicaCount < 4 || replicaCount > 5 {
+					t.Errorf("node_id=%x has replica_count=%d, expected 4 or 5", nodeID, replicaCount)
+				}
+			}
+		})
 	})
 }
 
@@ -119,18 +129,18 @@ func TestWipedNodeRejoinsAndIsRepaired(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		requireEqual(t, "node count in the status", len(c.fetchStatus().Nodes), 3)
 		c.runLocked(func() {
-			for index, shard := range c.model.shards {
-				requireEqual(t, "the cached descriptor is current", c.nodes[3].state.Shards[index].EqualVT(shard.descriptor), true)
+			for index, shard := range c.model.Shards {
+				requireEqual(t, "the cached descriptor is current", c.nodes[3].state.Shards[index].EqualVT(shard.Descriptor), true)
 			}
 		})
 	})
 }
 
 func TestKnownNodesThatExchangeAddressesKeepTheirIdentities(t *testing.T) {
-	state := newModelCluster(t, 1, 3, 3, 1, Config{}).state
+	state := clustermodel.New(t, 1, 3, 3, 1).State
 	moved := state.Nodes[0].CloneVT()
 	moved.Address = state.Nodes[1].Address
-	admitNode(state, moved)
+	topology.AdmitNode(state, moved)
 	requireEqual(t, "address", state.Nodes[0].Address, moved.Address)
 	requireEqual(t, "a node is retired", slices.ContainsFunc(state.Nodes, (*wire.Node).IsRetired), false)
 }
@@ -143,7 +153,7 @@ func TestServiceWithoutTheMetadataShard(t *testing.T) {
 		state, err := c.sendJoin(0, c.nodes[1].node, 0)
 		requireNoError(t, err)
 		requireEqual(t, "version", state.Version, 1)
-		_, err = c.sendJoin(0, c.startNode(newTestNode(3, 3)).node, 0)
+		_, err = c.sendJoin(0, c.startNode(clustermodel.NewNode(3, 3)).node, 0)
 		requireErrorText(t, err, "the metadata shard is unavailable")
 	})
 }
@@ -154,7 +164,7 @@ func TestPausedNodeBlocksNeitherStatusNorMetadataReads(t *testing.T) {
 		requireEqual(t, "first metadata replica", c.nodes[1].ClusterState().Shards[0].Replicas[0].NodeId, c.nodes[0].node.Id)
 		c.network.Pause("storage-0")
 		defer c.network.Resume("storage-0")
-		c.runLocked(func() { c.model.stopNode(c.nodes[0].node, true) })
+		c.runLocked(func() { c.model.StopNode(c.nodes[0].node, true) })
 		status := c.fetchStatus()
 		requireEqual(t, "unavailable_shard_count", status.UnavailableShardCount, 0)
 		requireEqual(t, "cause", status.Problems[0].Cause, "voter on storage-0 is unreachable")
@@ -191,18 +201,26 @@ func TestDrainAndRemove(t *testing.T) {
 }
 
 func TestRemoveKeepsADiskThatAShardNeeds(t *testing.T) {
-	m := newModelCluster(t, 1, 3, 3, 4, Config{})
-	m.stopNode(m.state.Nodes[0], false)
-	m.stopNode(m.state.Nodes[1], false)
-	m.advanceRaft()
-	requireErrorText(t, removeNode(m.buildView(), "storage-0"), "may need that disk")
-	m.restartNode(m.state.Nodes[1])
-	m.advanceRaft()
-	requireNoError(t, removeNode(m.buildView(), "storage-0"))
-	requireEqual(t, "is removing", m.state.Nodes[0].IsRemoving(), true)
-	requireEqual(t, "retirable node count before the demotion", len(m.buildView().listRetirableNodes()), 0)
-	m.runFor(time.Second)
-	requireEqual(t, "retirable node count after the demotion", len(m.buildView().listRetirableNodes()), 1)
+	m := clustermodel.New(t, 1, 3, 3, 4)
+	m.StopNode(m.State.Nodes[0], false)
+	m.StopNode(m.State.Nodes[1], false)
+	m.AdvanceRaft()
+	requireErrorText(t, removeNode(placement.NewClusterView(m.State, m.BuildReports()), "storage-0"), "may need that disk")
+	m.RestartNode(m.State.Nodes[1])
+	m.AdvanceRaft()
+	requireNoError(t, removeNode(placement.NewClusterView(m.State, m.BuildReports()), "storage-0"))
+	requireEqual(t, "is removing", m.State.Nodes[0].IsRemoving(), true)
+	requireEqual(t, "retirable node count before the demotion", len(placement.NewClusterView(m.State, m.BuildReports()).ListRetirableNodes()), 0)
+	past := placement.NewHistory(placement.Policy{}.WithDefaults())
+	for range 10 {
+		m.AdvanceRaft()
+		view := placement.NewClusterView(m.State, m.BuildReports())
+		past.ObserveView(view, m.Now)
+		for _, planned := range placement.PlanSteps(view, past, m.Now).Steps {
+			m.ApplyStep(planned.Request)
+		}
+	}
+	requireEqual(t, "retirable node count after the demotion", len(placement.NewClusterView(m.State, m.BuildReports()).ListRetirableNodes()), 1)
 }
 
 func TestApplyConfigAddsOneRevisionDespiteALostResponse(t *testing.T) {
@@ -236,9 +254,9 @@ func TestTrustSurvivorsReachesOnlyReplicasThatAwaitTheNode(t *testing.T) {
 				report.Replicas[4].Recovering, report.Replicas[4].AwaitedNodeIds = true, []uint64{0xffff}
 			}
 		})
-		_, err := TrustSurvivors(t.Context(), c.pool, c.listAddresses(), []string{"storage-1"})
+		_, err := adminclient.TrustSurvivors(t.Context(), c.pool, c.listAddresses(), []string{"storage-1"})
 		requireErrorText(t, err, "is live or unknown")
-		result, err := TrustSurvivors(t.Context(), c.pool, c.listAddresses(), []string{"storage-0"})
+		result, err := adminclient.TrustSurvivors(t.Context(), c.pool, c.listAddresses(), []string{"storage-0"})
 		requireNoError(t, err)
 		requireEqual(t, "replica_count", result.ReplicaCount, 2)
 		c.runLocked(func() {
@@ -263,7 +281,7 @@ func TestStatusUsesOnlyReportsThatFollowTheRequest(t *testing.T) {
 		c.runLocked(func() {
 			c.modifyReport = func(report *wire.NodeReport) { report.GatewayAddresses = []string{"gateway-0:7400"} }
 		})
-		second, err := fetchStatusFrom(t.Context(), c.pool, c.nodes[0].node.Address)
+		second, err := adminclient.FetchStatusFrom(t.Context(), c.pool, c.nodes[0].node.Address)
 		requireNoError(t, err)
 		requireEqual(t, "gateway count of the first status", len((<-first).GatewayAddresses), 0)
 		requireEqual(t, "gateway count of the second status", len(second.GatewayAddresses), 1)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -21,9 +22,9 @@ func TestSplitWaitsForAShardThatIsChanging(t *testing.T) {
 					return &wire.AdminResponse{}
 				}
 			})
-			_, err := SplitShard(t.Context(), c.pool, c.listAddresses(), 1, 0)
+			_, err := adminclient.SplitShard(t.Context(), c.pool, c.listAddresses(), 1, 0)
 			code := wire.CodeOK
-			if rejection, isRejected := errors.AsType[*RequestError](err); isRejected {
+			if rejection, isRejected := errors.AsType[*wire.RequestError](err); isRejected {
 				code, err = rejection.Code, nil
 			}
 			requireNoError(t, err)

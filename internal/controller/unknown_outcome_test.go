@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -13,12 +14,12 @@ func TestRejectionAfterUnknownOutcomeIsUnknownOutcome(t *testing.T) {
 		c.runLocked(func() { c.lostPutResponseCount = 1 })
 		_, err := c.nodes[0].service.commitChange(t.Context(), func(state *wire.ClusterState) error {
 			if state.Nodes[0].State == wire.NodeState_NODE_STATE_DRAINING {
-				return newRequestError(wire.CodeConditionFailed, "the node is draining")
+				return wire.NewRequestError(wire.CodeConditionFailed, "the node is draining")
 			}
 			state.Nodes[0].State = wire.NodeState_NODE_STATE_DRAINING
 			return nil
 		})
-		requireEqual(t, "is errOutcomeUnknown", errors.Is(err, errOutcomeUnknown), true)
+		requireEqual(t, "is errOutcomeUnknown", errors.Is(err, adminclient.ErrOutcomeUnknown), true)
 		requireEqual(t, "code", newAdminResponse(nil, err).Code, wire.CodeOutcomeUnknown)
 	})
 }

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -108,7 +108,7 @@ func (m *Manifest) IssueTokens(ctx context.Context, validity time.Duration, tena
 	}
 	ctx, cancel := context.WithTimeout(ctx, wire.MaxTimeout)
 	defer cancel()
-	unconfirmed, err := controller.ChangeAccess(ctx, pool, append(m.Addresses(RoleStorage), m.Addresses(RoleGateway)...), change)
+	unconfirmed, err := adminclient.ChangeAccess(ctx, pool, append(m.Addresses(RoleStorage), m.Addresses(RoleGateway)...), change)
 	if err == nil && len(unconfirmed) > 0 {
 		err = fmt.Errorf("gateways=%q have not confirmed the change", unconfirmed)
 	}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/storage"
@@ -44,7 +44,7 @@ func startSecureCluster(t *testing.T) *secureCluster {
 	}
 	c.admin = c.loadCredentials(security.RoleAdmin)
 	adminNetwork := c.admin.SecureNetwork(c.network.Host("operator"))
-	c.requireNoError(controller.Bootstrap(t.Context(), adminNetwork, seeds, 1))
+	c.requireNoError(adminclient.Bootstrap(t.Context(), adminNetwork, seeds, 1))
 	c.pool = transport.NewPool(transport.ChannelOptions{Network: adminNetwork})
 	t.Cleanup(c.pool.Close)
 	return c
@@ -76,7 +76,7 @@ func (c *secureCluster) commitToken(token *wire.Token) {
 	c.t.Helper()
 	ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Second)
 	defer cancel()
-	if unconfirmed, err := controller.ChangeAccess(ctx, c.pool, seeds, &wire.AccessPolicy{Tokens: []*wire.Token{token}}); err != nil || len(unconfirmed) > 0 {
+	if unconfirmed, err := adminclient.ChangeAccess(ctx, c.pool, seeds, &wire.AccessPolicy{Tokens: []*wire.Token{token}}); err != nil || len(unconfirmed) > 0 {
 		c.t.Fatalf("unconfirmed=%q and error=%v, expected neither", unconfirmed, err)
 	}
 }

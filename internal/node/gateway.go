@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admin"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/httpapi"
@@ -218,5 +218,5 @@ func (g *Gateway) checkReady() error {
 func (g *Gateway) fetchStatus(ctx context.Context) (*wire.ClusterStatus, error) {
 	addresses := slices.Clone(g.gateway.StorageAddresses())
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	return controller.FetchClusterStatus(ctx, g.statusPool, addresses, g.gateway.ClusterID())
+	return adminclient.FetchClusterStatus(ctx, g.statusPool, addresses, g.gateway.ClusterID())
 }

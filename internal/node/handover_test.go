@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/storage"
 	"github.com/kiwave/kvgate/internal/testing/simnet"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -53,7 +53,7 @@ func TestStorageShutdownTransfersLeadershipBeforeItsPortCloses(t *testing.T) {
 			defer node.Close()
 			nodes = append(nodes, node)
 		}
-		if err := controller.Bootstrap(t.Context(), network.Host("operator"), seeds, 1); err != nil {
+		if err := adminclient.Bootstrap(t.Context(), network.Host("operator"), seeds, 1); err != nil {
 			t.Fatal(err)
 		}
 		leaderIndex := -1

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/storage"
 	"github.com/kiwave/kvgate/internal/testing/simnet"
@@ -48,7 +48,7 @@ func startTestCluster(t *testing.T) *simnet.Network {
 	if _, err := nodes[0].fetchStatus(t.Context()); err == nil || nodes[0].Ready() {
 		t.Fatalf("before the bootstrap: status error=%v, ready=%t", err, nodes[0].Ready())
 	}
-	if err := controller.Bootstrap(t.Context(), network.Host("operator"), seeds, 1); err != nil {
+	if err := adminclient.Bootstrap(t.Context(), network.Host("operator"), seeds, 1); err != nil {
 		t.Fatal(err)
 	}
 	for _, node := range nodes {
@@ -76,8 +76,8 @@ func TestRetiredStorageNodeRejoinsInTheSameProcess(t *testing.T) {
 		waitUntil(t, "the spare node joins", spare.Ready)
 		firstNode := spare.Node()
 		waitUntil(t, "the spare node is removed", func() bool {
-			_, _ = controller.Administer(t.Context(), pool, seeds, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_DrainNode{DrainNode: "storage-3"}})
-			_, err := controller.Administer(t.Context(), pool, seeds, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_RemoveNode{RemoveNode: "storage-3"}})
+			_, _ = adminclient.Administer(t.Context(), pool, seeds, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_DrainNode{DrainNode: "storage-3"}})
+			_, err := adminclient.Administer(t.Context(), pool, seeds, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_RemoveNode{RemoveNode: "storage-3"}})
 			return err == nil
 		})
 		waitUntil(t, "the spare node rejoins", func() bool { return spare.Node() != firstNode && spare.Ready() })
@@ -98,7 +98,7 @@ func TestGatewayShutdownFinishesRequestsInProgress(t *testing.T) {
 		pool := transport.NewPool(transport.ChannelOptions{Network: network.Host("client")})
 		defer pool.Close()
 		countGateways := func(addresses ...string) int {
-			status, err := controller.FetchStatus(t.Context(), pool, addresses)
+			status, err := adminclient.FetchStatus(t.Context(), pool, addresses)
 			if err != nil {
 				t.Fatal(err)
 			}

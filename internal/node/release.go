@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 )
 
 const releaseCheckInterval = 250 * time.Millisecond
@@ -13,7 +13,7 @@ const releaseCheckInterval = 250 * time.Millisecond
 // entry version from rising, so the release that wrote this node's data still opens it. It returns when ctx ends, or once the
 // entry version excludes such members.
 func (s *Storage) checkPeerReleases(ctx context.Context) {
-	checker := controller.ReleaseChecker{Pool: s.statusPool}
+	checker := adminclient.ReleaseChecker{Pool: s.statusPool}
 	for {
 		if node := s.Node(); node != nil {
 			state := node.ClusterState()

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -36,7 +36,7 @@ func TestRevocationReportsLostGatewayThatMayStillRun(t *testing.T) {
 			t.Helper()
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()
-			if actual, err := controller.ChangeAccess(ctx, pool, seeds, &wire.AccessPolicy{Tokens: []*wire.Token{token}}); err != nil || !slices.Equal(actual, expected) {
+			if actual, err := adminclient.ChangeAccess(ctx, pool, seeds, &wire.AccessPolicy{Tokens: []*wire.Token{token}}); err != nil || !slices.Equal(actual, expected) {
 				t.Errorf("revoked=%t: unconfirmed=%q and error=%v, expected %q", token.Revoked, actual, err, expected)
 			}
 		}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/admin"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/httpapi"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/redis/resp"
@@ -188,5 +188,5 @@ func (s *Sidecar) fetchStatus(ctx context.Context) (*wire.ClusterStatus, error) 
 	}
 	addresses := slices.AppendSeq(slices.Clone(s.seeds), maps.Keys(s.upstream.GetStats().Gateways))
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	return controller.FetchClusterStatus(ctx, s.statusPool, addresses, s.upstream.GetClusterID())
+	return adminclient.FetchClusterStatus(ctx, s.statusPool, addresses, s.upstream.GetClusterID())
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admin"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/storage"
@@ -248,7 +249,7 @@ func (s *Storage) fetchStatus(ctx context.Context) (*wire.ClusterStatus, error) 
 	if notReady != nil && s.Node() == nil {
 		return nil, notReady
 	}
-	status, err := controller.FetchStatus(ctx, s.statusPool, []string{s.config.Address})
+	status, err := adminclient.FetchStatus(ctx, s.statusPool, []string{s.config.Address})
 	if notReady != nil && (err != nil || status.UnderReplicatedShardCount == 0) {
 		return nil, errors.Join(notReady, err)
 	}

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -137,7 +137,7 @@ func TestTrustSurvivorsReleasesReplicasBelowTheLostNodesFloor(t *testing.T) {
 		}) {
 			t.Fatalf("problems=%v, error=%v, expected two replicas that await %s", status.GetProblems(), err, lostName)
 		}
-		if _, err := controller.TrustSurvivors(t.Context(), cluster.Pool, cluster.StorageAddresses(), []string{lostName}); err != nil {
+		if _, err := adminclient.TrustSurvivors(t.Context(), cluster.Pool, cluster.StorageAddresses(), []string{lostName}); err != nil {
 			t.Fatal(err)
 		}
 		requireValue(t, cluster, "acknowledged")

@@ -6,9 +6,9 @@ import (
 
 const (
 	generationPath   = "internal/storage/replica/generation.go"
-	planRecoveryPath = "internal/controller/plan_recovery.go"
-	retirementPath   = "internal/controller/retirement.go"
-	surveyPath       = "internal/controller/survey.go"
+	planRecoveryPath = "internal/placement/plan_recovery.go"
+	retirementPath   = "internal/placement/identities.go"
+	surveyPath       = "internal/adminclient/survey.go"
 	witnessPath      = "internal/storage/replica/witness.go"
 )
 
@@ -21,14 +21,14 @@ type recoveryMutation struct {
 
 var recoveryMutations = []recoveryMutation{
 	{"retire_at_join", "TestStartOnEmptyDirectoriesDiscardsNoDisk", "under-replicated", []substitution{{
-		"internal/controller/membership.go", "\tstate.Nodes = append(state.Nodes, admitted)",
+		"internal/topology/members.go", "\tstate.Nodes = append(state.Nodes, admitted)",
 		"for _, node := range state.Nodes { if node.Address == joiner.Address { node.State = wire.NodeState_NODE_STATE_RETIRED } }; state.Nodes = append(state.Nodes, admitted)",
 	}}},
 	{"retire_replaced_voter", "TestStartOnEmptyDirectoriesDiscardsNoDisk", "under-replicated", []substitution{{
-		retirementPath, "isCandidate && v.hasCurrentDescriptors && node.memberShardCount == 0", "isCandidate",
+		retirementPath, "isCandidate && v.HasCurrentDescriptors && node.MemberShardCount == 0", "isCandidate",
 	}}},
 	{"retire_removed_voter", "TestDiskIsKeptUntilItsDemotionCommits", "after timeout", []substitution{{
-		"internal/controller/membership.go", "node.IsRemoving() && node.memberShardCount == 0 && (node.isLive() || view.hasCurrentDescriptors)", "node.IsRemoving()",
+		"internal/controller/membership.go", "node.IsRemoving() && node.MemberShardCount == 0 && (node.IsLive() || view.HasCurrentDescriptors)", "node.IsRemoving()",
 	}}},
 	{"give_replicas_to_displacing_node", "TestStartOnEmptyDirectoriesDiscardsNoDisk", "while a shard needs its previous disk", []substitution{{
 		retirementPath, "displacesRequiredVoter = true", "displacesRequiredVoter = false",
@@ -52,7 +52,7 @@ var recoveryMutations = []recoveryMutation{
 		evidencePath, "first.Term/ForcedTermMargin != data.Term/ForcedTermMargin || second.Term/ForcedTermMargin != data.Term/ForcedTermMargin", "false",
 	}}},
 	{"trust_quorum_behind_learner", "TestQuorumBehindLiveLearnerIsReconfiguredByForce", "was not forced", []substitution{{
-		planRecoveryPath, "if s.isAvailable() || len(p.", "if true || len(p.",
+		planRecoveryPath, "if s.IsAvailable() || len(p.", "if true || len(p.",
 	}}},
 	{"accept_proof_of_earlier_generation", "TestSurvivorsRefuseStepsOfDiscardedHistory", "discarded history", []substitution{{
 		"internal/storage/replica/reconfiguration.go", "proof.GetGeneration() < r.GetDescriptor().GetGeneration()", "false",

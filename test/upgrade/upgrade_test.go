@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/backup/objectstore"
-	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -100,7 +100,7 @@ func checkBackup(t *testing.T, archiveName string) {
 			nodes := newCluster(t, newEmptyDisk)
 			nodes.start(t, 0)
 			operator := nodes.network.Host("operator")
-			requireNoError(t, controller.Bootstrap(t.Context(), operator, storageAddresses, 3))
+			requireNoError(t, adminclient.Bootstrap(t.Context(), operator, storageAddresses, 3))
 			store := nodes.dialClient(t)
 
 			location, err := objectstore.Open(filepath.Join(fixture.directory, "backup"), "")

@@ -18,6 +18,7 @@ import (
 	"github.com/kiwave/kvgate/internal/cli"
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/node"
+	"github.com/kiwave/kvgate/internal/placement"
 	"github.com/kiwave/kvgate/internal/testing/faultfs"
 	"github.com/kiwave/kvgate/internal/transport"
 )
@@ -35,13 +36,15 @@ const (
 // controllerTiming is shorter than in production, so that a fault of a second or two reaches
 // demotion and replacement, and replicas are compared many times per run.
 var controllerTiming = controller.Config{
-	PollInterval:        250 * time.Millisecond,
-	DemoteRefusedDelay:  time.Second,
-	DemoteSilentDelay:   1500 * time.Millisecond,
-	ReplaceRefusedDelay: 2 * time.Second,
-	ReplaceSilentDelay:  4 * time.Second,
-	StableDelay:         time.Second,
-	ChecksumInterval:    10 * time.Second,
+	PollInterval: 250 * time.Millisecond,
+	Policy: placement.Policy{
+		DemoteRefusedDelay:  time.Second,
+		DemoteSilentDelay:   1500 * time.Millisecond,
+		ReplaceRefusedDelay: 2 * time.Second,
+		ReplaceSilentDelay:  4 * time.Second,
+		StableDelay:         time.Second,
+		ChecksumInterval:    10 * time.Second,
+	},
 }
 
 // IsNodeCommand reports whether arguments are a kvgate command that package localcluster runs.

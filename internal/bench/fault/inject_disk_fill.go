@@ -3,7 +3,7 @@ package fault
 import (
 	"context"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/testing/diskfill"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -23,7 +23,7 @@ func (i *injection) fillDisksThenDelete(ctx context.Context) error {
 	rowCount, err := diskfill.Run(ctx, diskfill.Options{
 		Client: i.options.ProbeClient, Seed: i.random.Uint64(), ValueBytes: 32 << 10, Timeout: i.options.ReplicationTimeout,
 		FetchStatus: func(ctx context.Context) (*wire.ClusterStatus, error) {
-			return controller.FetchStatus(ctx, i.pool, i.listRunningStorageAddresses())
+			return adminclient.FetchStatus(ctx, i.pool, i.listRunningStorageAddresses())
 		},
 	})
 	i.describeChoice("every disk, %d rows", rowCount)

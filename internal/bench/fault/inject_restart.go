@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -103,7 +103,7 @@ func (i *injection) waitForRecordedAddresses(ctx context.Context) error {
 	}
 	return i.waitUntil(ctx, confirmationTimeout, func() error {
 		request := &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ReadState{ReadState: true}}
-		state, err := controller.Administer(ctx, i.pool, i.listRunningStorageAddresses(), request)
+		state, err := adminclient.Administer(ctx, i.pool, i.listRunningStorageAddresses(), request)
 		for name := range i.originalAddresses {
 			recorded, expected := state.FindNode(i.before.reports[name].Node.Id).GetAddress(), findNode(i.processes, name).Address
 			err = errors.Join(err, expectTrue(recorded == expected, "the cluster state has address=%s for %s, expected %s", recorded, name, expected))

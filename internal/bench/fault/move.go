@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -112,8 +112,8 @@ func (i *injection) undrainNode(ctx context.Context) error {
 
 func (i *injection) sendAdminRequest(ctx context.Context, request *wire.ClusterAdminRequest) error {
 	return i.waitUntil(ctx, confirmationTimeout, func() error {
-		_, err := controller.Administer(ctx, i.pool, i.listRunningStorageAddresses(), request)
-		if errors.As(err, new(*controller.RequestError)) {
+		_, err := adminclient.Administer(ctx, i.pool, i.listRunningStorageAddresses(), request)
+		if errors.As(err, new(*wire.RequestError)) {
 			return permanentError{err}
 		}
 		return err

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -172,7 +172,7 @@ func (c *Cluster) WaitReplicated(ctx context.Context, timeout time.Duration, che
 
 func (c *Cluster) fetchSnapshot(ctx context.Context) (snapshot *Snapshot, err error) {
 	snapshot = &Snapshot{}
-	if snapshot.status, err = controller.FetchStatus(ctx, c.pool, c.listRunningStorageAddresses()); err != nil {
+	if snapshot.status, err = adminclient.FetchStatus(ctx, c.pool, c.listRunningStorageAddresses()); err != nil {
 		return nil, err
 	}
 	if status := snapshot.status; status.UnderReplicatedShardCount > 0 {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -67,7 +67,7 @@ func chooseSplitParent(snapshot *Snapshot, storageNames []string, victim string)
 func (i *injection) finishSplit(ctx context.Context) error {
 	var childID uint64
 	splitErr := i.waitUntil(ctx, confirmationTimeout, func() (err error) {
-		childID, err = controller.SplitShard(ctx, i.pool, i.listRunningStorageAddresses(), i.splitParent.ShardId, i.splitParent.HashRange.FindMiddleSplitPoint())
+		childID, err = adminclient.SplitShard(ctx, i.pool, i.listRunningStorageAddresses(), i.splitParent.ShardId, i.splitParent.HashRange.FindMiddleSplitPoint())
 		return err
 	})
 	if splitErr != nil {

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/bench/load"
 	"github.com/kiwave/kvgate/internal/bench/report"
-	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -62,7 +62,7 @@ func newConfigPusher(ctx context.Context, manifest *localcluster.Manifest) (*con
 	if err != nil {
 		return nil, err
 	}
-	original, err := controller.FetchClusterConfig(ctx, pool, manifest.Addresses(localcluster.RoleStorage), uint64(manifest.ClusterID))
+	original, err := adminclient.FetchClusterConfig(ctx, pool, manifest.Addresses(localcluster.RoleStorage), uint64(manifest.ClusterID))
 	if err != nil {
 		pool.Close()
 		return nil, err
@@ -144,11 +144,11 @@ func (p *configPusher) buildRevision(spec *Spec, sequence int) *wire.ClusterConf
 func (p *configPusher) applyConfig(ctx context.Context, config *wire.ClusterConfig) error {
 	ctx, cancel := context.WithTimeout(ctx, revisionTimeout)
 	defer cancel()
-	revision, err := controller.ApplyConfig(ctx, p.pool, p.manifest.Addresses(localcluster.RoleStorage), uint64(p.manifest.ClusterID), config, 0)
+	revision, err := adminclient.ApplyConfig(ctx, p.pool, p.manifest.Addresses(localcluster.RoleStorage), uint64(p.manifest.ClusterID), config, 0)
 	if err != nil {
 		return fmt.Errorf("apply a configuration: %w", err)
 	}
-	if pending := controller.WaitForRevision(ctx, p.pool, p.manifest.Addresses(localcluster.RoleGateway), revision); len(pending) > 0 {
+	if pending := adminclient.WaitForRevision(ctx, p.pool, p.manifest.Addresses(localcluster.RoleGateway), revision); len(pending) > 0 {
 		return fmt.Errorf("gateways %v did not confirm revision=%d", pending, revision)
 	}
 	return nil

@@ -10,10 +10,11 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/backup/jsonl"
 	"github.com/kiwave/kvgate/internal/backup/objectstore"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/placement"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -27,12 +28,12 @@ func (s *scenario) abandonShard(shardID uint64) (dataShardIDs []uint64) {
 	}
 	s.Crash(lostNames...)
 	time.Sleep(3 * time.Second)
-	_, err := controller.TrustSurvivors(s.t.Context(), s.Pool, s.StorageAddresses(), lostNames)
-	orphaned, isOrphaned := errors.AsType[*controller.NoSurvivorError](err)
+	_, err := adminclient.TrustSurvivors(s.t.Context(), s.Pool, s.StorageAddresses(), lostNames)
+	orphaned, isOrphaned := errors.AsType[*placement.NoSurvivorError](err)
 	if !isOrphaned {
 		s.t.Fatalf("error=%v, expected shards without a survivor", err)
 	}
-	_, err = controller.TrustSurvivors(s.t.Context(), s.Pool, s.StorageAddresses(), lostNames, orphaned.ShardIDs...)
+	_, err = adminclient.TrustSurvivors(s.t.Context(), s.Pool, s.StorageAddresses(), lostNames, orphaned.ShardIDs...)
 	s.requireNoError(err)
 	maps.DeleteFunc(s.acknowledged, func(key client.Key, _ []byte) bool { return slices.Contains(orphaned.ShardIDs, shardIDByKey[key]) })
 	return slices.DeleteFunc(orphaned.ShardIDs, func(shardID uint64) bool { return shardID == wire.MetadataShardID })

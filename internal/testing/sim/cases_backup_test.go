@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/backup/objectstore"
-	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/security"
@@ -77,10 +77,10 @@ func (s *scenario) restoreFrom(store objectstore.Store, options backup.RestoreOp
 // waitForGateways returns once the gateways have the current configuration, as the commands do.
 func (s *scenario) waitForGateways() {
 	s.t.Helper()
-	config, configErr := controller.FetchConfig(s.t.Context(), s.Pool, s.StorageAddresses())
-	status, statusErr := controller.FetchStatus(s.t.Context(), s.Pool, s.StorageAddresses())
+	config, configErr := adminclient.FetchConfig(s.t.Context(), s.Pool, s.StorageAddresses())
+	status, statusErr := adminclient.FetchStatus(s.t.Context(), s.Pool, s.StorageAddresses())
 	s.requireNoError(errors.Join(configErr, statusErr))
-	controller.WaitForRevision(s.t.Context(), s.Pool, status.GatewayAddresses, config.Revision)
+	adminclient.WaitForRevision(s.t.Context(), s.Pool, status.GatewayAddresses, config.Revision)
 }
 
 // interruptRestore leaves the restore started on every shard.

@@ -9,8 +9,9 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/node"
+	"github.com/kiwave/kvgate/internal/placement"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -33,9 +34,9 @@ func (s *scenario) requireVersionAbove(key client.Key, lostVersion uint64) {
 	}
 }
 
-func (s *scenario) requireRecovery(lostNames ...string) controller.RecoveryResult {
+func (s *scenario) requireRecovery(lostNames ...string) adminclient.RecoveryResult {
 	s.t.Helper()
-	result, err := controller.TrustSurvivors(s.t.Context(), s.Pool, s.StorageAddresses(), lostNames)
+	result, err := adminclient.TrustSurvivors(s.t.Context(), s.Pool, s.StorageAddresses(), lostNames)
 	if err != nil || result.Generation == 0 {
 		s.t.Fatalf("lost_names=%v returned result=%+v, error=%v, expected a new generation", lostNames, result, err)
 	}
@@ -45,7 +46,7 @@ func (s *scenario) requireRecovery(lostNames ...string) controller.RecoveryResul
 func (s *scenario) fetchConfig() (config *wire.ClusterConfig) {
 	s.t.Helper()
 	s.WaitUntil(recoveryTimeout, func() (err error) {
-		config, err = controller.FetchConfig(s.t.Context(), s.Pool, s.StorageAddresses())
+		config, err = adminclient.FetchConfig(s.t.Context(), s.Pool, s.StorageAddresses())
 		return err
 	})
 	return config
@@ -103,7 +104,7 @@ func TestSurvivingQuorumReusesNoTermOrVersion(t *testing.T) {
 					}
 					lostTerm = s.GetReplicas(1)["s2"].Term
 				}, func() { loseS2(s) })
-				if result := s.requireRecovery("s2"); slices.ContainsFunc(result.Shards, func(shard controller.RecoveredShard) bool { return shard.IsForced }) {
+				if result := s.requireRecovery("s2"); slices.ContainsFunc(result.Shards, func(shard adminclient.RecoveredShard) bool { return shard.IsForced }) {
 					t.Errorf("shards=%+v, expected both survivors to keep their data", result.Shards)
 				}
 				leader := s.GetReplicas(1)[s.FindLeader(1)]
@@ -190,7 +191,7 @@ func TestQuorumBehindLiveLearnerIsReconfiguredByForce(t *testing.T) {
 					lostVersion = s.putVersioned(versionedKey)
 					time.Sleep(time.Second)
 				}, func() { s.CutPower("s2") })
-				isForced := func(shard controller.RecoveredShard) bool { return shard.ShardID == 1 && shard.IsForced }
+				isForced := func(shard adminclient.RecoveredShard) bool { return shard.ShardID == 1 && shard.IsForced }
 				if result := s.requireRecovery("s2"); !slices.ContainsFunc(result.Shards, isForced) {
 					s.t.Fatalf("shard_id=1 was not forced: result=%+v", result)
 				}
@@ -327,7 +328,7 @@ func TestTrustSurvivorsFindsCurrentVoterThroughGateway(t *testing.T) {
 		s.Crash("s1", "s2")
 		s.Restart("s0")
 		time.Sleep(5 * time.Second)
-		result, err := controller.TrustSurvivors(t.Context(), s.Pool, s.StorageAddresses()[:3], []string{"s1", "s2"})
+		result, err := adminclient.TrustSurvivors(t.Context(), s.Pool, s.StorageAddresses()[:3], []string{"s1", "s2"})
 		if err != nil || len(result.Shards) != 2 || result.Shards[1].SurvivorName != "s3" {
 			t.Fatalf("wrong survivor: result=%+v, error=%v, expected s3", result, err)
 		}
@@ -346,8 +347,8 @@ func TestTrustSurvivorsChangesNothingUnlessEveryShardHasPlan(t *testing.T) {
 				s.Crash(lostNames...)
 				s.Restart("s0")
 				time.Sleep(3 * time.Second)
-				result, err := controller.TrustSurvivors(t.Context(), s.Pool, s.StorageAddresses(), lostNames)
-				orphaned, isOrphaned := errors.AsType[*controller.NoSurvivorError](err)
+				result, err := adminclient.TrustSurvivors(t.Context(), s.Pool, s.StorageAddresses(), lostNames)
+				orphaned, isOrphaned := errors.AsType[*placement.NoSurvivorError](err)
 				if !isOrphaned || result.Generation != 0 {
 					t.Fatalf("partial change: result=%+v, error=%v, expected a refusal", result, err)
 				}
@@ -356,7 +357,7 @@ func TestTrustSurvivorsChangesNothingUnlessEveryShardHasPlan(t *testing.T) {
 					s.requireIntactCluster()
 					return
 				}
-				_, err = controller.TrustSurvivors(t.Context(), s.Pool, s.StorageAddresses(), lostNames, orphaned.ShardIDs...)
+				_, err = adminclient.TrustSurvivors(t.Context(), s.Pool, s.StorageAddresses(), lostNames, orphaned.ShardIDs...)
 				s.requireNoError(err)
 				s.WaitUntil(recoveryTimeout, func() error {
 					if status, err := s.GetStatus(); err != nil || int(status.UnderReplicatedShardCount) != len(orphaned.ShardIDs) {

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -28,7 +28,7 @@ func (s *scenario) resetCluster() {
 }
 
 func (s *scenario) runInit() error {
-	return controller.Bootstrap(s.t.Context(), s.Network.Host(sim.OperatorHost), s.StorageAddresses(), initShardCount)
+	return adminclient.Bootstrap(s.t.Context(), s.Network.Host(sim.OperatorHost), s.StorageAddresses(), initShardCount)
 }
 
 // interruptInit initializes s0 alone, and restarts every node, so that no request of that call remains valid.
@@ -65,7 +65,7 @@ func TestInterruptedInitLeavesNoDeadShard(t *testing.T) {
 			runScenario(t, sim.Options{StorageCount: 9, ShardCount: initShardCount}, func(t *testing.T, s *scenario) {
 				s.interruptInit()
 				time.Sleep(5 * time.Second)
-				if err := s.runInit(); err != nil && !errors.Is(err, controller.ErrAlreadyInitialized) {
+				if err := s.runInit(); err != nil && !errors.Is(err, adminclient.ErrAlreadyInitialized) {
 					t.Fatal(err)
 				}
 				s.requireWorkingCluster()

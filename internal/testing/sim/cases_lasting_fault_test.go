@@ -7,7 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
+	"github.com/kiwave/kvgate/internal/placement"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -41,12 +42,12 @@ func TestKeysAreServedAfterLossOfEveryMetadataReplica(t *testing.T) {
 		lostNames := slices.Sorted(maps.Keys(s.GetReplicas(wire.MetadataShardID)))
 		s.Crash(lostNames...)
 		time.Sleep(3 * time.Second)
-		result, err := controller.TrustSurvivors(t.Context(), s.Pool, s.StorageAddresses(), lostNames)
-		orphaned, isOrphaned := errors.AsType[*controller.NoSurvivorError](err)
+		result, err := adminclient.TrustSurvivors(t.Context(), s.Pool, s.StorageAddresses(), lostNames)
+		orphaned, isOrphaned := errors.AsType[*placement.NoSurvivorError](err)
 		if !isOrphaned || result.Generation != 0 || !slices.Contains(orphaned.ShardIDs, wire.MetadataShardID) {
 			t.Fatalf("result=%+v, error=%v, expected a refusal that names the metadata shard", result, err)
 		}
-		_, err = controller.TrustSurvivors(t.Context(), s.Pool, s.StorageAddresses(), lostNames, orphaned.ShardIDs...)
+		_, err = adminclient.TrustSurvivors(t.Context(), s.Pool, s.StorageAddresses(), lostNames, orphaned.ShardIDs...)
 		s.requireNoError(err)
 		survivorNames := s.listOtherNodes(lostNames...)
 		s.CutPower(survivorNames...)

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admin"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/seeds"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -19,7 +19,7 @@ func (s *scenario) requireStatusFrom(names ...string) admin.Status {
 	for _, name := range names {
 		addresses = append(addresses, sim.GetAddress(name))
 	}
-	status, err := controller.FetchStatus(s.t.Context(), s.Pool, addresses)
+	status, err := adminclient.FetchStatus(s.t.Context(), s.Pool, addresses)
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -84,7 +84,7 @@ func TestStatusOfACutOffNodeIsMarkedAndAvoided(t *testing.T) {
 		}
 		s.Network.SetLinkLatency(sim.OperatorHost, "s1", 20*time.Millisecond, 0)
 		s.Network.SetLinkLatency(sim.OperatorHost, "s2", 20*time.Millisecond, 0)
-		_, status, err := controller.SelectCluster(t.Context(), s.Pool, s.StorageAddresses(), &seeds.Selector[*wire.ClusterStatus]{})
+		_, status, err := adminclient.SelectCluster(t.Context(), s.Pool, s.StorageAddresses(), &seeds.Selector[*wire.ClusterStatus]{})
 		if err != nil || status.MayBeOutdated || status.UnavailableShardCount > 0 {
 			t.Errorf("error=%v, status=%v, expected that of the majority", err, status)
 		}

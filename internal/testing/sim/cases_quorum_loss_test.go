@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 )
 
 func (s *scenario) trustSurvivors(lostNames ...string) (int, error) {
-	result, err := controller.TrustSurvivors(s.t.Context(), s.Pool, s.StorageAddresses(), lostNames)
+	result, err := adminclient.TrustSurvivors(s.t.Context(), s.Pool, s.StorageAddresses(), lostNames)
 	return result.ReplicaCount, err
 }
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 )
 
@@ -28,7 +28,7 @@ func TestRepairAfterZoneOutageKeepsWritesWorking(t *testing.T) {
 				t.Errorf("node=%s is full, with free_bytes=%d", name, report.DiskFreeBytes)
 			}
 		}
-		status, err := controller.FetchStatus(t.Context(), s.Pool, s.StorageAddresses())
+		status, err := adminclient.FetchStatus(t.Context(), s.Pool, s.StorageAddresses())
 		s.requireNoError(err)
 		if len(status.Problems) == 0 || len(status.Problems) >= 12 || !strings.Contains(status.Problems[0].Cause, "usable disk space") {
 			t.Fatalf("problems=%v, expected that some shards are repaired and the others wait for space", status.Problems)

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 )
@@ -154,7 +154,7 @@ func TestShardWaitsForLostVoterUntilOperatorTrustsSurvivors(t *testing.T) {
 		if err := s.putValue(s.getUnusedKey(), 100); err == nil {
 			t.Fatal("a write succeeded with one voter down and one recovering")
 		}
-		if _, err := controller.TrustSurvivors(t.Context(), s.Pool, s.StorageAddresses(), []string{"s2"}); err != nil {
+		if _, err := adminclient.TrustSurvivors(t.Context(), s.Pool, s.StorageAddresses(), []string{"s2"}); err != nil {
 			t.Fatal(err)
 		}
 		s.WaitUntil(5*time.Second, func() error { return s.putValue(s.getUnusedKey(), 100) })
@@ -218,7 +218,7 @@ func TestStatusNeverReportsFullReplicationDuringRecovery(t *testing.T) {
 				restart()
 				for range 30 {
 					for _, address := range s.StorageAddresses() {
-						status, err := controller.FetchStatus(t.Context(), s.Pool, []string{address})
+						status, err := adminclient.FetchStatus(t.Context(), s.Pool, []string{address})
 						if err == nil && status.UnderReplicatedShardCount == 0 || err != nil && address == sim.GetAddress("s0") {
 							t.Fatalf("address=%s returned status=%v, error=%v while s2 recovers", address, status, err)
 						}

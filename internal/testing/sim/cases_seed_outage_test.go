@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/seeds"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -27,7 +27,7 @@ func TestGatewaysWithoutStorageOutvoteAnotherCluster(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 				defer cancel()
 				var selector seeds.Selector[*wire.ClusterStatus]
-				if _, status, err := controller.SelectCluster(ctx, s.Pool, listAddresses("g0", "g1", "g2"), &selector); err == nil || selector.ClusterID != expectedID {
+				if _, status, err := adminclient.SelectCluster(ctx, s.Pool, listAddresses("g0", "g1", "g2"), &selector); err == nil || selector.ClusterID != expectedID {
 					t.Errorf("status=%v and cluster_id=%x, expected an error of cluster_id=%x", status, selector.ClusterID, expectedID)
 				}
 			})

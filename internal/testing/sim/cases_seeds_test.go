@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -36,7 +36,7 @@ func runWithForeignCluster(t *testing.T, run func(t *testing.T, s *scenario, see
 		for range foreignSeeds {
 			s.AddStorage()
 		}
-		s.requireNoError(controller.Bootstrap(t.Context(), s.Network.Host(sim.OperatorHost), foreignSeeds, 1))
+		s.requireNoError(adminclient.Bootstrap(t.Context(), s.Network.Host(sim.OperatorHost), foreignSeeds, 1))
 		s.AddGateway()
 		time.Sleep(3 * time.Second)
 		for _, starter := range []string{"s6", "g3", "c1"} {
@@ -122,7 +122,7 @@ func TestRemovedNodeLearnsOfItsRemovalAfterAllPeersAreReplaced(t *testing.T) {
 		waitUntilReplicated := func() {
 			time.Sleep(5 * time.Second)
 			s.WaitUntil(3*time.Minute, func() error {
-				status, err := controller.FetchStatus(s.t.Context(), s.Pool, listAddresses(others...))
+				status, err := adminclient.FetchStatus(s.t.Context(), s.Pool, listAddresses(others...))
 				if err == nil && status.UnderReplicatedShardCount+status.UnavailableShardCount > 0 {
 					return fmt.Errorf("problems=%v", status.Problems)
 				}
@@ -130,7 +130,7 @@ func TestRemovedNodeLearnsOfItsRemovalAfterAllPeersAreReplaced(t *testing.T) {
 			})
 		}
 		waitUntilReplicated()
-		_, err := controller.Administer(s.t.Context(), s.Pool, listAddresses(others...), &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_RemoveNode{RemoveNode: "s0"}})
+		_, err := adminclient.Administer(s.t.Context(), s.Pool, listAddresses(others...), &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_RemoveNode{RemoveNode: "s0"}})
 		s.requireNoError(err)
 		for _, name := range others {
 			s.RestartWithEmptyDisk(name)

@@ -11,7 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -42,9 +42,9 @@ func (s *scenario) requireSplit(shardID uint64) {
 	s.WaitUntil(recoveryTimeout, func() error { return s.SplitShard(shardID) })
 }
 
-func (s *scenario) listShards() []controller.ShardSummary {
+func (s *scenario) listShards() []adminclient.ShardSummary {
 	s.t.Helper()
-	shards, err := controller.ListShards(s.t.Context(), s.Pool, s.StorageAddresses())
+	shards, err := adminclient.ListShards(s.t.Context(), s.Pool, s.StorageAddresses())
 	s.requireNoError(err)
 	return shards
 }
@@ -109,7 +109,7 @@ func TestSplitsFailNoCallAndPauseForMilliseconds(t *testing.T) {
 			t.Errorf("an increment took %v of virtual time, expected at most %v", slowest, maxLatency)
 		}
 		shards := s.listShards()
-		if len(shards) != 5 || slices.ContainsFunc(shards, func(shard controller.ShardSummary) bool { return shard.LeaderName != leaderName }) {
+		if len(shards) != 5 || slices.ContainsFunc(shards, func(shard adminclient.ShardSummary) bool { return shard.LeaderName != leaderName }) {
 			t.Errorf("shards=%v, expected 5 with leader=%s", shards, leaderName)
 		}
 		verify()

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/testing/simnet"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -109,7 +109,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
-	if err := controller.Bootstrap(ctx, c.Network.Host(OperatorHost), c.StorageAddresses(), options.ShardCount); err != nil {
+	if err := adminclient.Bootstrap(ctx, c.Network.Host(OperatorHost), c.StorageAddresses(), options.ShardCount); err != nil {
 		t.Fatalf("bootstrap: %v", err)
 	}
 	for range options.GatewayCount {

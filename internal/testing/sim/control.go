@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -46,7 +46,7 @@ func (c *Cluster) Execute(name string, operation *wire.Operation) (*wire.Result,
 func (c *Cluster) Administer(request *wire.ClusterAdminRequest) error {
 	ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
 	defer cancel()
-	_, err := controller.Administer(ctx, c.Pool, c.StorageAddresses(), request)
+	_, err := adminclient.Administer(ctx, c.Pool, c.StorageAddresses(), request)
 	c.logger.Info("administer", "request", request, "error", err)
 	return err
 }
@@ -67,7 +67,7 @@ func (c *Cluster) AdministerShard(name string, request *wire.ShardAdminRequest) 
 
 // GetStatus returns the status from any storage node.
 func (c *Cluster) GetStatus() (*wire.ClusterStatus, error) {
-	return controller.FetchStatus(c.t.Context(), c.Pool, c.StorageAddresses())
+	return adminclient.FetchStatus(c.t.Context(), c.Pool, c.StorageAddresses())
 }
 
 // GetReport returns a storage node's report.

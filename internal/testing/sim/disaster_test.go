@@ -10,8 +10,9 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/node"
+	"github.com/kiwave/kvgate/internal/placement"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -156,9 +157,9 @@ func (d *disaster) loseNodes() {
 // recoverShards does what the command asks for, and reports whether every shard has a survivor.
 func (d *disaster) recoverShards() bool {
 	for attempt := 0; ; attempt++ {
-		result, err := controller.TrustSurvivors(d.t.Context(), d.Pool, d.StorageAddresses(), d.lostNames)
+		result, err := adminclient.TrustSurvivors(d.t.Context(), d.Pool, d.StorageAddresses(), d.lostNames)
 		d.t.Logf("result=%+v, error=%v", result, err)
-		_, isOrphaned := errors.AsType[*controller.NoSurvivorError](err)
+		_, isOrphaned := errors.AsType[*placement.NoSurvivorError](err)
 		switch {
 		case err != nil && result.Generation != 0 || attempt > 2:
 			d.t.Fatalf("attempt=%d left result=%+v, error=%v", attempt, result, err)

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -117,7 +117,7 @@ func TestClientStaysWithItsCluster(t *testing.T) {
 		for _, name := range s.StorageNames() {
 			s.RestartWithEmptyDisk(name)
 		}
-		s.requireNoError(controller.Bootstrap(t.Context(), s.Network.Host(sim.OperatorHost), s.StorageAddresses(), 2))
+		s.requireNoError(adminclient.Bootstrap(t.Context(), s.Network.Host(sim.OperatorHost), s.StorageAddresses(), 2))
 		// g1 outlives its cluster, and g0's address goes to the new one.
 		s.Restart("g0")
 		time.Sleep(5 * time.Second)

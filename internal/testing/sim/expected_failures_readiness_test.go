@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 )
 
@@ -36,7 +36,7 @@ func TestExpectedFailureStaleReadinessPermitsSecondEviction(t *testing.T) {
 	period := readReadinessPeriod(t)
 	runScenario(t, sim.Options{ShardCount: 1}, func(t *testing.T, s *scenario) {
 		isReplicated := func() bool {
-			status, err := controller.FetchStatus(t.Context(), s.Pool, []string{sim.GetAddress("s2")})
+			status, err := adminclient.FetchStatus(t.Context(), s.Pool, []string{sim.GetAddress("s2")})
 			return err == nil && status.UnderReplicatedShardCount == 0
 		}
 		value := s.incrementOn("g0")

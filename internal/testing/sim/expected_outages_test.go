@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 )
 
@@ -65,7 +65,7 @@ func TestExpectedFailureDiskLossAfterDemotionNeedsOperator(t *testing.T) {
 		if _, err := s.tryIncrement("g0"); err == nil {
 			t.Fatal("the shard serves without a command, so the known issue is gone")
 		}
-		_, err := controller.TrustSurvivors(t.Context(), s.Pool, s.StorageAddresses(), []string{"s1"})
+		_, err := adminclient.TrustSurvivors(t.Context(), s.Pool, s.StorageAddresses(), []string{"s1"})
 		s.requireNoError(err)
 		s.WaitHealthy(2 * recoveryTimeout)
 		s.verifyValues()

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -16,7 +16,7 @@ func TestGatewayOfFormerClusterIsNeitherListedNorServed(t *testing.T) {
 		for _, name := range s.StorageNames() {
 			s.RestartWithEmptyDisk(name)
 		}
-		s.requireNoError(controller.Bootstrap(t.Context(), s.Network.Host(sim.OperatorHost), s.StorageAddresses(), 2))
+		s.requireNoError(adminclient.Bootstrap(t.Context(), s.Network.Host(sim.OperatorHost), s.StorageAddresses(), 2))
 		newGateway := s.AddGateway()
 		time.Sleep(20 * time.Second)
 

@@ -10,6 +10,7 @@ import (
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/node"
+	"github.com/kiwave/kvgate/internal/placement"
 )
 
 const (
@@ -56,13 +57,15 @@ func drawSchedule(seed uint64) *schedule {
 		},
 		logSegmentBytes: 2 << 10 << random.IntN(4),
 		controller: controller.Config{
-			PollInterval:        drawDuration(random, 200*time.Millisecond, time.Second),
-			DemoteRefusedDelay:  demoteDelay,
-			DemoteSilentDelay:   demoteDelay * 3 / 2,
-			ReplaceRefusedDelay: demoteDelay * 3 / 2,
-			ReplaceSilentDelay:  demoteDelay * 2,
-			StableDelay:         drawDuration(random, 300*time.Millisecond, 3*time.Second),
-			ChecksumInterval:    5 * time.Second,
+			PollInterval: drawDuration(random, 200*time.Millisecond, time.Second),
+			Policy: placement.Policy{
+				DemoteRefusedDelay:  demoteDelay,
+				DemoteSilentDelay:   demoteDelay * 3 / 2,
+				ReplaceRefusedDelay: demoteDelay * 3 / 2,
+				ReplaceSilentDelay:  demoteDelay * 2,
+				StableDelay:         drawDuration(random, 300*time.Millisecond, 3*time.Second),
+				ChecksumInterval:    5 * time.Second,
+			},
 		},
 		clientCount: 3 + random.IntN(3),
 	}
