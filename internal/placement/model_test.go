@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/testing/clustermodel"
-	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // modelCluster runs the planner against a model of the storage nodes.
