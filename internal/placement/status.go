@@ -77,6 +77,7 @@ func SummarizeStatus(view *ClusterView) *wire.ClusterStatus {
 		})
 	}
 	status.Refusals, status.ClockConflicts = listRefusals(view), listClockConflicts(view)
+	status.OversizedShardKeys = listOversizedShardKeys(view)
 	status.Nodes = slices.DeleteFunc(status.Nodes, func(node *wire.NodeStatus) bool {
 		return IsOutOfUse(node) && node.ReplicaCount == 0 && !isAwaited[node.Node.Id]
 	})
