@@ -35,8 +35,6 @@ type RangeReader struct {
 	// shardState is the snapshot's own.
 	shardState          *wire.ShardState
 	acceptsKeyedRecords bool
-	// RefusesLists fails a read that reaches a row of a Redis list, for a caller that would omit such rows.
-	RefusesLists bool
 }
 
 // NewRangeReader returns a reader, valid until the snapshot closes, of a prefix of request.HashRange.
@@ -131,8 +129,6 @@ func (r *RangeReader) appendEntry(response *wire.ReadRangeResponse, scratch *wir
 		return engine.MarkCorruption(err)
 	case r.namespaces != nil && !r.namespaces.Contains(decoded.namespaceID):
 	case decoded.namespaceID == stagingNamespaceID || decoded.segment == rowSegment && isAuxiliaryKey(key):
-	case decoded.segment == rowSegment && r.RefusesLists && wire.IsListNamespace(decoded.namespaceID):
-		response.Failure = wire.NewFailure(wire.CodeInvalidArgument, "the cluster has Redis lists, which the calling release does not know; upgrade the kvgate executable")
 	case decoded.segment == rowSegment && r.hashRange.Contains(decoded.position):
 		stored, err := layout.DecodeRow(layout.TrimChecksum(value)) // visitEntries has verified it.
 		if err != nil {

@@ -97,8 +97,6 @@ func (n *Node) runRangeSession(request *wire.OpenRangeRequest, opened chan<- *wi
 		opened <- notLeader
 		return
 	}
-	// Every release that knows Redis lists also names its cluster.
-	reader.RefusesLists = request.ClusterId == 0
 	snapshotID, session := newRandomID(), &rangeSession{reads: make(chan rangeRead), closed: make(chan struct{})}
 	n.ranges.mutex.Lock()
 	n.ranges.byID[snapshotID] = session

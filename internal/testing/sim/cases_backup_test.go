@@ -15,7 +15,6 @@ import (
 	"github.com/kiwave/kvgate/internal/backup/objectstore"
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/node"
-	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -194,22 +193,18 @@ func TestBackupHasTheFormatOfTheClustersEntryVersion(t *testing.T) {
 	}
 }
 
-// The release before Redis lists sends no cluster ID.
-func TestReleaseWithoutListsCannotReadPastOne(t *testing.T) {
+// The release beb1449a does not set AcceptsKeyedRecords, and would omit those records.
+func TestEarlierReleaseCannotReadPastKeyedRecord(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
-		readRange := func() *wire.Result {
+		putSmallValues(s)
+		for _, acceptsRecords := range []bool{true, false} {
 			leaderName, opened, response := s.FindLeader(1), &wire.OpenRangeResponse{}, &wire.ReadRangeResponse{}
-			s.requireNoError(s.Call(leaderName, wire.Method_METHOD_OPEN_RANGE, &wire.OpenRangeRequest{HashRange: &wire.HashRange{First: 1, Last: math.MaxUint64}}, opened))
+			request := &wire.OpenRangeRequest{HashRange: &wire.HashRange{First: 1, Last: math.MaxUint64}, AcceptsKeyedRecords: acceptsRecords}
+			s.requireNoError(s.Call(leaderName, wire.Method_METHOD_OPEN_RANGE, request, opened))
 			s.requireNoError(s.Call(leaderName, wire.Method_METHOD_READ_RANGE, &wire.ReadRangeRequest{SnapshotId: opened.SnapshotId, MaxBytes: 1 << 20}, response))
-			return response.Failure
-		}
-		if putSmallValues(s); readRange() != nil {
-			t.Fatal("a range without lists is refused")
-		}
-		push := rediscmd.NewWriteTransaction([]byte("list"), [][]byte{[]byte("rpush"), []byte("list"), []byte("element")})
-		s.kv.Execute(t.Context(), &wire.Request{Operations: []*wire.Operation{push}})
-		if failure := readRange(); !strings.Contains(failure.GetDetail().GetMessage(), "upgrade") {
-			t.Fatalf("failure=%v, expected a request to upgrade", failure)
+			if isRefused := strings.Contains(response.Failure.GetDetail().GetMessage(), "upgrade"); isRefused == acceptsRecords {
+				t.Errorf("accepts_keyed_records=%t has failure=%v, expected a request to upgrade only without it", acceptsRecords, response.Failure)
+			}
 		}
 	}, disableController)
 }
