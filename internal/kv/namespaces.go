@@ -1,9 +1,11 @@
 package kv
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -43,13 +45,22 @@ func (b *Batch) dropNamespaces(added *wire.NamespaceSet) {
 		return
 	}
 	next := &wire.ShardNamespaces{Dropped: b.state.Namespaces.GetDropped().Union(added)}
+	// A namespace that a restore replaces has no live row, so its drop need not scan the rows that the restore has loaded.
+	withoutRows := b.state.Namespaces.GetDropped()
 	for _, restore := range b.state.Namespaces.GetRestores() {
+		withoutRows = withoutRows.Union(restore.ReplacedNamespaces)
 		if !next.Dropped.Covers(restore.LoadedNamespaces) {
 			next.Restores = append(next.Restores, restore)
 		}
 	}
 	b.state.Namespaces = next
-	b.state.DropCursor = []byte{tableRows}
+	start := []byte{tableRows}
+	if withoutRows.Covers(added) {
+		start = layout.GetPrefixEnd(start)
+	}
+	if len(b.state.DropCursor) == 0 || bytes.Compare(start, b.state.DropCursor) < 0 {
+		b.state.DropCursor = start
+	}
 }
 
 // setRestore replaces state.Namespaces and never modifies it, because published states share it.

@@ -154,3 +154,19 @@ func TestRestoreWritesOnlyItsNamespaceAndOnlyUntilItFinishes(t *testing.T) {
 	f.dropNamespace(testNamespaceID)
 	f.requireNamespaceStep(wire.CodeConditionFailed, start)
 }
+
+func TestDropOfAReplacedNamespaceScansOnlyRecords(t *testing.T) {
+	f := newFixture(t)
+	f.applyIn(otherNamespaceID, withRequestID(newOperation(wire.OpDelete, "p", ""), "opaque"))
+	start := &wire.RestoreStart{
+		LoadedNamespaces: wire.NewNamespaceSet(testNamespaceID), ReplacedNamespaces: wire.NewNamespaceSet(otherNamespaceID),
+	}
+	f.requireNamespaceStep(wire.CodeOK, &wire.NamespaceRestoreStep{Action: &wire.NamespaceRestoreStep_Start{Start: start}})
+	requireCode(t, f.applyIn(otherNamespaceID, newPut("p", "", ""))[0], wire.CodeUnavailable)
+	if f.dropNamespace(otherNamespaceID); f.shard.State().DropCursor[0] == tableRows {
+		t.Error("the deletion starts at the rows")
+	}
+	if f.deleteDroppedKeys(10); f.countStoredKeys() != 0 {
+		t.Errorf("key_count=%d, expected 0", f.countStoredKeys())
+	}
+}
