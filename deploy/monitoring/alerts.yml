@@ -177,6 +177,14 @@ groups:
         annotations:
           summary: The certificate of {{ $labels.instance }} expires within 14 days.
           runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgatecertificateexpiring
+      - alert: KvgateBackupOutdated
+        # A daily backup that takes 6 hours is up to 30 hours old.
+        expr: time() - max by (cluster) (kvgate_cluster_last_backup_timestamp_seconds) > 36 * 3600
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: No complete backup has started within 36 hours.
+          runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgatebackupoutdated
       - alert: KvgateLogsDropped
         expr: increase(kvgate_log_dropped_records_total[10m]) > 0
         labels: {severity: ticket}

@@ -312,6 +312,19 @@ tests:
             exp_annotations:
               summary: The certificate of n1 expires within 14 days.
               runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgatecertificateexpiring
+  - name: KvgateBackupOutdated
+    interval: 1m
+    input_series:
+      - {series: 'kvgate_cluster_last_backup_timestamp_seconds{cluster="a", instance="n1"}', values: 600x2300}
+    alert_rule_test:
+      - {eval_time: 36h, alertname: KvgateBackupOutdated}
+      - eval_time: 37h
+        alertname: KvgateBackupOutdated
+        exp_alerts:
+          - exp_labels: {cluster: a, severity: ticket}
+            exp_annotations:
+              summary: No complete backup has started within 36 hours.
+              runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgatebackupoutdated
   - name: KvgateLogsDropped
     interval: 1m
     input_series:

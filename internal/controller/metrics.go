@@ -18,6 +18,9 @@ type metrics struct {
 	gauges             []clusterGauge
 }
 
+var lastBackupDescription = prometheus.NewDesc("kvgate_cluster_last_backup_timestamp_seconds",
+	"Start of the last complete backup of the whole cluster, or 0.", nil, nil)
+
 type clusterGauge struct {
 	description *prometheus.Desc
 	getValue    func(*wire.ClusterStatus) int
@@ -68,6 +71,7 @@ func (m *metrics) countSteps(stepCount, failedCount int) {
 func (m *metrics) Describe(descriptions chan<- *prometheus.Desc) {
 	m.steps.Describe(descriptions)
 	m.checksumMismatches.Describe(descriptions)
+	descriptions <- lastBackupDescription
 	for _, gauge := range m.gauges {
 		descriptions <- gauge.description
 	}
@@ -81,6 +85,7 @@ func (m *metrics) Collect(samples chan<- prometheus.Metric) {
 	if view == nil {
 		return
 	}
+	samples <- prometheus.MustNewConstMetric(lastBackupDescription, prometheus.GaugeValue, float64(view.state.LastBackupUnixMs)/1000)
 	if status := summarizeStatus(view); status.Error == "" {
 		for _, gauge := range m.gauges {
 			samples <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, float64(gauge.getValue(status)))

@@ -22,6 +22,9 @@ type workload struct {
 	Metadata struct{ Name string }
 	Spec     struct {
 		ServiceName string `yaml:"serviceName"`
+		// JobTemplate is that of a CronJob, and Completions that of a Job.
+		JobTemplate *workload `yaml:"jobTemplate"`
+		Completions int
 		Template    struct {
 			Metadata struct{ Labels map[string]string }
 			Spec     struct {
@@ -89,7 +92,10 @@ func (k *kubernetes) renderWorkloads(directory string) (workloads []workload) {
 		if errors.Is(err, io.EOF) {
 			return workloads
 		}
-		if k.requireNoError(err); len(object.Spec.Template.Spec.Containers) > 0 {
+		if k.requireNoError(err); object.Spec.JobTemplate != nil {
+			object = *object.Spec.JobTemplate
+		}
+		if len(object.Spec.Template.Spec.Containers) > 0 {
 			workloads = append(workloads, object)
 		}
 	}
@@ -245,4 +251,23 @@ func TestKubernetesManifestsFormAClusterAndGateRestarts(t *testing.T) {
 		k.waitForProbes(restarted, restarted.Readiness)
 	}
 	k.requireIncrement(sidecar.address, int64(len(storagePods)+1))
+	k.runBackupJob()
+}
+
+// runBackupJob runs the pods of one Job of the CronJob, with a directory in place of the bucket.
+func (k *kubernetes) runBackupJob() {
+	job, location := k.renderWorkloads("backup")[0], k.TempDir()
+	k.directoryBySecret["kvgate-backup-key"] = k.createBackupKey()
+	labels := job.Spec.Template.Metadata.Labels
+	labels["batch.kubernetes.io/job-name"] = "backup-1"
+	for index := range job.Spec.Completions {
+		labels["batch.kubernetes.io/job-completion-index"] = fmt.Sprint(index)
+		worker := k.createPod(job)
+		line := worker.getExecLine(worker.Args...)
+		for position, word := range line {
+			line[position] = strings.Replace(word, "s3://backups/kvgate", location, 1)
+		}
+		k.runCommand(line...)
+	}
+	k.requireOneBackup(location, filepath.Join(k.directoryBySecret["kvgate-backup-key"], "key"))
 }

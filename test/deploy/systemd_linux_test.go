@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -49,6 +50,39 @@ func TestSystemdUnitsFormACluster(t *testing.T) {
 	s.requireIncrement(sidecarHost, 1)
 	// The operator's address, which names a storage node, also serves the data commands.
 	s.runAdminCommand(hosts[0]+":7400", "get", "counter", "")
+	s.runBackupUnits(hosts[0] + ":7400")
+}
+
+// runBackupUnits runs the ExecStart of each worker with the example's variables, and a directory as the location.
+func (s *site) runBackupUnits(address string) {
+	root, location := s.TempDir(), s.TempDir()
+	keyPath := filepath.Join(s.createBackupKey(), "key")
+	s.linkPath(s.secrets+"/admin", filepath.Join(root, "etc/kvgate/admin"))
+	s.linkPath(filepath.Dir(keyPath), filepath.Join(root, "etc/kvgate/backup"))
+	variables := regexp.MustCompile(`(?m)^\w+=.*$`).FindAllString(s.readFile(systemdDirectory, "backup.env"), -1)
+	execStart := execStartPattern.FindStringSubmatch(s.readFile(systemdDirectory, "kvgate-backup@.service"))[1]
+	shell, script, _ := strings.Cut(newPathReplacer(root).Replace(execStart), " -c ")
+	for _, instance := range []string{"1", "2"} {
+		expanded := strings.NewReplacer("$$", "$", "%%", "%", "%i", instance, "'", "").Replace(script)
+		overrides := []string{"KVGATE_ADDRESS=" + address, "BACKUP_LOCATION=" + location}
+		s.runCommand(slices.Concat([]string{"env"}, variables, overrides, []string{shell, "-c", expanded})...)
+	}
+	s.requireOneBackup(location, keyPath)
+}
+
+// createBackupKey returns a directory with the file key.
+func (s *site) createBackupKey() string {
+	directory := s.TempDir()
+	s.runCommand(binaryPath, "backup", "create-key", filepath.Join(directory, "key"))
+	return directory
+}
+
+func (s *site) requireOneBackup(location, keyPath string) {
+	entries, err := os.ReadDir(location)
+	if s.requireNoError(err); len(entries) != 1 {
+		s.Fatalf("the workers have written entries=%v, expected one backup", entries)
+	}
+	s.runCommand(binaryPath, "backup", "verify", filepath.Join(location, entries[0].Name()), "--key-file", keyPath)
 }
 
 // A panic exits with 2, like an invalid configuration, so no exit code may prevent a restart.
@@ -68,7 +102,7 @@ func TestSystemdAcceptsTheUnitsAsHardened(t *testing.T) {
 	}
 	s, directory := newSite(t), t.TempDir()
 	s.requireNoError(os.CopyFS(directory, os.DirFS(systemdDirectory)))
-	for _, role := range []string{"storage", "gateway", "sidecar"} {
+	for _, role := range []string{"storage", "gateway", "sidecar", "backup@"} {
 		path := filepath.Join(directory, "kvgate-"+role+".service")
 		s.requireNoError(os.WriteFile(path, []byte(strings.ReplaceAll(s.readFile(path), installedPath, binaryPath)), 0o644))
 		// An unknown key is only a warning, which names the file.

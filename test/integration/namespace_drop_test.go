@@ -2,12 +2,17 @@ package integration
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/localcluster"
 )
 
 func TestTokenDoesNotReachALaterNamespaceOfADroppedName(t *testing.T) {
@@ -57,10 +62,12 @@ func TestBackupOfOneNamespaceHasNoOther(t *testing.T) {
 	if output := cluster.runCommand("", "backup", directory, "-n", "chat"); !strings.Contains(output, " 1 rows") {
 		t.Fatalf("output=%q, expected 1 row", output)
 	}
+	cluster.waitForBackupMetric(func(seconds float64) bool { return seconds == 0 })
 	cluster.environment = []string{"KVGATE_NAMESPACE=chat"}
 	if output := cluster.runCommand("", "backup", wholeDirectory); !strings.Contains(output, " 21 rows") {
 		t.Fatalf("output=%q, expected 21 rows", output)
 	}
+	cluster.waitForBackupMetric(func(seconds float64) bool { return time.Since(time.Unix(int64(seconds), 0)).Abs() < time.Hour })
 	cluster.startCommand("", "restore", wholeDirectory, "--into-namespace=copy").requireExit(2, "needs --namespace")
 	cluster.startCommand("", "restore", directory, "-n", "default").requireExit(2, "has no namespace")
 	cluster.startCommand("", "restore", directory, "--into-namespace=a/b").requireExit(2, "must match")
@@ -70,4 +77,17 @@ func TestBackupOfOneNamespaceHasNoOther(t *testing.T) {
 	if value := cluster.runCommand("", "get", "p", "s"); strings.TrimSpace(value) != "v" {
 		t.Fatalf("value=%q, expected v", value)
 	}
+}
+
+// waitForBackupMetric waits until the controller exports a time of the last backup that isExpected.
+func (c *transferCluster) waitForBackupMetric(isExpected func(seconds float64) bool) {
+	waitUntil(c.ctx, c.t, "the metric of the last backup is as expected", func() bool {
+		return slices.ContainsFunc(c.Manifest().Nodes, func(node localcluster.NodeInfo) bool {
+			_, metrics := credential{}.sendRequest(c.t, http.MethodGet, node.AdminAddress, "/metrics", "")
+			_, sample, _ := strings.Cut(metrics, "\nkvgate_cluster_last_backup_timestamp_seconds ")
+			var seconds float64
+			_, err := fmt.Sscan(sample, &seconds)
+			return err == nil && isExpected(seconds)
+		})
+	})
 }
