@@ -128,12 +128,7 @@ func (c *Cluster) administer(ctx context.Context, addresses []string, clusterID 
 	ctx, cancel := context.WithTimeout(ctx, c.options.CallTimeout)
 	defer cancel()
 	request.ClusterId = clusterID
-	state, err := controller.Administer(ctx, c.pool, addresses, request)
-	// A node of an earlier release ignores the request's cluster ID.
-	if err == nil && clusterID != 0 && state.GetClusterId() != clusterID {
-		return nil, fmt.Errorf("a node of cluster_id=%016x answered, expected %016x", state.GetClusterId(), clusterID)
-	}
-	return state, err
+	return controller.Administer(ctx, c.pool, addresses, request)
 }
 
 // refreshRoutes learns the leaders from the nodes' own reports, which need no metadata shard.

@@ -18,10 +18,6 @@ func (c *Cluster) FetchConfig(ctx context.Context) (*wire.ClusterConfig, error) 
 
 // sendAdminRequest returns the configuration after request.
 func (c *Cluster) sendAdminRequest(ctx context.Context, request *wire.ClusterAdminRequest) (config *wire.ClusterConfig, err error) {
-	if !request.GetReadState() {
-		// A node of an earlier release would apply the change to its own cluster, so it must not be asked.
-		c.refreshRoutes(ctx)
-	}
 	err = c.retryCall(ctx, func() (*wire.Result, error) {
 		state, err := c.administer(ctx, c.ListAddresses(), c.ID(), request)
 		if rejection, ok := errors.AsType[*controller.RequestError](err); ok {

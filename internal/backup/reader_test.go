@@ -107,3 +107,12 @@ func TestVersionFloorExceedsEarlierRestores(t *testing.T) {
 		}
 	}
 }
+
+// Commit bddeed1 wrote this backup after 300 GETEX of 200 KB. Its data file has 72 MB of entries.
+func TestDataFileAbove64MiBIsReadable(t *testing.T) {
+	store, err := objectstore.Open("testdata/large_file", "")
+	requireNoError(t, err)
+	if counts, err := verifyBackup(t, store); err != nil || counts.RowCount != 7 || counts.RecordCount != 305 {
+		t.Fatalf("counts=%+v, error=%v", counts, err)
+	}
+}

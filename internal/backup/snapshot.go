@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
-	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -19,8 +18,6 @@ const (
 	// messageBytes is the size of the entries in one call. A call exceeds it by at most one entry.
 	messageBytes    = 1 << 20
 	maxMessageBytes = messageBytes + 2*wire.MaxValueBytes
-	// maxPageBytes is above messageBytes plus the largest entry. With fileBytes it bounds a data file.
-	maxPageBytes = 16 << 20
 	// keepAliveInterval is well below the minute after which a node closes an unused snapshot.
 	keepAliveInterval = 15 * time.Second
 	// partBytes is the size on disk that a part aims for, and so the work that a failure repeats.
@@ -38,8 +35,6 @@ type snapshot struct {
 	address string
 	cursor  []byte
 	isRead  bool
-	// sizeShift divides the size of the next read by a power of two; see readPage.
-	sizeShift int
 	// resumeHash is where the replacement of a lost snapshot starts. A visit raises it once it has
 	// finished all lower hashes, so no partition is read from two snapshots.
 	resumeHash uint64
@@ -132,8 +127,8 @@ func (s *snapshot) readEntries(ctx context.Context, maxBytes uint32) (*wire.Read
 	var err error
 	// The snapshot survives a broken connection, so a second attempt can save reading it again.
 	for range 2 {
-		var response *wire.ReadRangeResponse
-		if response, err = s.readPage(ctx, maxBytes); err != nil {
+		request, response := &wire.ReadRangeRequest{SnapshotId: s.SnapshotId, Cursor: s.cursor, MaxBytes: maxBytes}, &wire.ReadRangeResponse{}
+		if err = s.cluster.callNode(ctx, s.address, wire.Method_METHOD_READ_RANGE, request, response); err != nil {
 			continue
 		}
 		if response.Failure != nil {
@@ -146,32 +141,6 @@ func (s *snapshot) readEntries(ctx context.Context, maxBytes uint32) (*wire.Read
 		return nil, context.Cause(ctx)
 	}
 	return nil, fmt.Errorf("%w: %w", errSnapshotLost, err)
-}
-
-// readPage returns at most maxPageBytes of entries at the cursor. A node of an earlier release does not count the
-// results of records toward maxBytes, so a page that is too large is read again with a lower limit.
-func (s *snapshot) readPage(ctx context.Context, maxBytes uint32) (*wire.ReadRangeResponse, error) {
-	for ; ; s.sizeShift += 4 {
-		request := &wire.ReadRangeRequest{SnapshotId: s.SnapshotId, Cursor: s.cursor, MaxBytes: max(maxBytes>>s.sizeShift, 1)}
-		response := &wire.ReadRangeResponse{}
-		err := s.cluster.callNode(ctx, s.address, wire.Method_METHOD_READ_RANGE, request, response)
-		if err == nil && len(response.Entries) <= maxPageBytes {
-			if len(response.Entries) < int(maxBytes) {
-				s.sizeShift = max(s.sizeShift-1, 0)
-			}
-			return response, nil
-		}
-		// A node fails a call whose response exceeds the limit of a message.
-		if err == nil {
-			err = fmt.Errorf("address=%s returned %d bytes of entries, expected at most %d", s.address, len(response.Entries), maxPageBytes)
-		} else if !errors.As(err, new(*transport.RemoteError)) {
-			s.sizeShift += 4 // Building the page may have taken longer than the timeout.
-			return nil, err
-		}
-		if request.MaxBytes == 1 {
-			return nil, err
-		}
-	}
 }
 
 // waitForRate waits until the rate limit allows sizeBytes.
