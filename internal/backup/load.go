@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -223,5 +224,13 @@ func (c *Cluster) sendRestoreStep(
 	if response.Failure == nil && len(response.Results) != 1 {
 		return nil, fmt.Errorf("address=%s returned %d results, expected 1", address, len(response.Results))
 	}
-	return response.ResultAt(0), nil
+	result := response.ResultAt(0)
+	if result.Code == wire.CodeOK {
+		// A node with foreground traffic asks for a pause after an applied step.
+		select {
+		case <-time.After(result.RetryAfter()):
+		case <-ctx.Done():
+		}
+	}
+	return result, nil
 }

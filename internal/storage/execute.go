@@ -221,7 +221,11 @@ func (e *execution) reply(response *wire.Response) {
 			controller.ObserveDelay(now, resource, now.Sub(e.call.ReceivedAt))
 		}
 		e.node.metrics.latency.Observe(now.Sub(e.call.ReceivedAt).Seconds())
-		e.node.snapshots.ObserveRequest(now.Sub(e.call.ReceivedAt) - e.pacedFor)
+		if e.call.Method == wire.Method_METHOD_RESTORE {
+			e.paceRestore(now, response)
+		} else {
+			e.node.snapshots.ObserveRequest(now.Sub(e.call.ReceivedAt) - e.pacedFor)
+		}
 		e.chargeResponse(now)
 	}
 	e.span.End(response, e.queueDelay)

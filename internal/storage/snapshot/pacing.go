@@ -132,10 +132,10 @@ func (m *latencyMonitor) closeWindow(isUndisturbed bool) (hasForeground, isEleva
 // ObserveRequest takes the duration of a foreground request.
 func (t *Transfers) ObserveRequest(duration time.Duration) { t.latency.observeRequest(duration) }
 
-// SampleLatency runs once per tick, and reports whether snapshots seem to delay requests or compactions.
+// SampleLatency runs once per tick, and reports whether snapshots or restores seem to delay requests or compactions.
 func (t *Transfers) SampleLatency(now time.Duration) (isDelayed bool) {
 	monitor := &t.latency
-	if t.isTransferring() {
+	if t.restores.hasLoaded.Swap(false) || t.isTransferring() {
 		monitor.transferringUntil = now + transferMemory
 	}
 	if !t.host.IsCongested() {
@@ -148,5 +148,6 @@ func (t *Transfers) SampleLatency(now time.Duration) (isDelayed bool) {
 	isTransferring := now < monitor.transferringUntil
 	hasForeground, isElevated := monitor.closeWindow(!isTransferring || now-monitor.uncongestedAt > health.CongestionWindow)
 	t.pacer.updateRate(isTransferring, hasForeground)
+	t.restores.hasForeground.Store(hasForeground)
 	return isTransferring && (isElevated || t.config.Store.HasBacklog())
 }

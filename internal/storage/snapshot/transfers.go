@@ -61,6 +61,7 @@ type Transfers struct {
 	outgoingSlots chan struct{}
 	pacer         *ratePacer
 	latency       latencyMonitor
+	restores      restorePacer
 	// overdueStepCount is the number of incoming transfers that have waited chunkTimeout for the disk, and still do.
 	overdueStepCount atomic.Int32
 
@@ -78,6 +79,7 @@ func NewTransfers(config Config, host Host) *Transfers {
 		host:          host,
 		outgoingSlots: make(chan struct{}, maxOutgoingCount),
 		pacer:         newRatePacer(config.BytesPerSecond),
+		restores:      restorePacer{limiter: NewYieldLimiter(config.BytesPerSecond)},
 		incoming:      make(map[uint64]chan incomingChunk),
 	}
 }

@@ -1,0 +1,18 @@
+package storage
+
+import (
+	"time"
+
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// paceRestore tells the sender of an applied restore step, in retry_after_ms, how long to pause. A refusal would
+// waste the transfer of the step, and a wait on the node would hold its memory.
+func (e *execution) paceRestore(now time.Time, response *wire.Response) {
+	if len(response.Results) != 1 || response.Results[0].Code != wire.CodeOK {
+		return
+	}
+	if pause := e.node.snapshots.ChargeRestore(now, len(e.call.Payload)); pause > 0 {
+		response.Results[0].Detail = &wire.ResultDetail{RetryAfterMs: uint32(pause.Milliseconds())}
+	}
+}
