@@ -36,14 +36,14 @@ linters:
         kv:
           files: ["**/internal/kv/*.go", "!$test"]
           list-mode: lax
-          allow: [github.com/kiwave/kvgate/internal/kv, github.com/kiwave/kvgate/internal/redis/rediscmd, github.com/kiwave/kvgate/internal/wire]
+          allow: [github.com/kiwave/kvgate/internal/background, github.com/kiwave/kvgate/internal/kv, github.com/kiwave/kvgate/internal/redis/rediscmd, github.com/kiwave/kvgate/internal/wire]
           deny:
             - pkg: github.com/kiwave/kvgate
-              desc: the state machine imports only its subpackages, rediscmd and wire
+              desc: the state machine imports only its subpackages, background, rediscmd and wire
         below-kv:
           files: ["**/internal/kv/*/**", "!$test"]
           list-mode: lax
-          allow: [github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/kv/layout]
+          allow: [github.com/kiwave/kvgate/internal/background, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/kv/layout]
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: the cache and the engine know neither each other nor the protocol
@@ -119,6 +119,7 @@ linters:
           files: ["**/internal/storage/replica/**", "**/internal/storage/snapshot/**", "!$test"]
           list-mode: lax
           allow:
+            - github.com/kiwave/kvgate/internal/background
             - github.com/kiwave/kvgate/internal/health
             - github.com/kiwave/kvgate/internal/kv
             - github.com/kiwave/kvgate/internal/raftlog
