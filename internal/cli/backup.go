@@ -99,7 +99,7 @@ func newBackupCommand() *cobra.Command {
 				} else if len(result.AbandonedShardIDs) > 0 {
 					outcome = "is finished"
 				}
-				return flags.printSummary(command, store, summaryJSON{result.Summary, result.IsComplete}, outcome)
+				return flags.printSummary(command, store, summaryJSON{Summary: result.Summary, IsComplete: result.IsComplete}, outcome)
 			})
 		},
 	}
@@ -179,7 +179,7 @@ func newVerifyCommand() *cobra.Command {
 				if location.worker.Count > 1 {
 					outcome += " in the share of worker " + location.worker.String()
 				}
-				return flags.printSummary(command, store, summaryJSON{*source.Summary(), location.worker.Count <= 1}, outcome)
+				return flags.printSummary(command, store, summaryJSON{Summary: *source.Summary(), IsComplete: location.worker.Count <= 1}, outcome)
 			})
 		},
 	}
@@ -198,7 +198,8 @@ func reportLostNamespaces(command *cobra.Command, source *backup.Reader) {
 type summaryJSON struct {
 	backup.Summary
 	// IsComplete is false if this process cannot tell that the other workers have finished.
-	IsComplete bool `json:"complete"`
+	IsComplete    bool   `json:"complete"`
+	IntoNamespace string `json:"into_namespace,omitempty"`
 }
 
 func (f *transferFlags) printSummary(command *cobra.Command, store objectstore.Store, summary summaryJSON, outcome string) error {

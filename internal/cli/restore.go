@@ -54,9 +54,9 @@ func newRestoreCommand() *cobra.Command {
 					outcome = fmt.Sprintf("is loaded in the share of worker %s, and is not restored until the others finish",
 						options.Worker)
 				} else if result.Namespace != "" {
-					outcome = fmt.Sprintf("has been restored into namespace %s. The whole backup has", result.Namespace)
+					outcome = fmt.Sprintf("is restored into namespace %s. It has in all", result.Namespace)
 				}
-				return flags.printSummary(command, store, summaryJSON{*source.Summary(), result.IsComplete}, outcome)
+				return flags.printSummary(command, store, summaryJSON{*source.Summary(), result.IsComplete, result.Namespace}, outcome)
 			})
 		},
 	}
