@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -128,7 +128,7 @@ func (c *Cluster) administer(ctx context.Context, addresses []string, clusterID 
 	ctx, cancel := context.WithTimeout(ctx, c.options.CallTimeout)
 	defer cancel()
 	request.ClusterId = clusterID
-	return controller.Administer(ctx, c.pool, addresses, request)
+	return adminclient.Administer(ctx, c.pool, addresses, request)
 }
 
 // refreshRoutes learns the leaders from the nodes' own reports, which need no metadata shard.
@@ -138,7 +138,7 @@ func (c *Cluster) refreshRoutes(ctx context.Context) {
 		next := &routing{table: current.table, addresses: maps.Clone(current.addresses), clusterID: current.clusterID}
 		var leaders []*wire.ShardLeader
 		var newest *wire.NodeReport
-		for _, report := range controller.CollectReports(ctx, c.pool, slices.Collect(maps.Values(current.addresses)), reportTimeout) {
+		for _, report := range adminclient.CollectReports(ctx, c.pool, slices.Collect(maps.Values(current.addresses)), reportTimeout) {
 			if report.ClusterId != current.clusterID {
 				continue
 			}

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/backup/objectstore"
-	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -36,9 +36,9 @@ func checkStore(t *testing.T, archiveName string) {
 		defer store.Close()
 		for partitionKey, expectedCode := range map[string]wire.Code{"flushed": wire.CodeOK, "logged": wire.CodeNotFound} {
 			get := &wire.Operation{Type: wire.OpGet, PartitionKey: []byte(partitionKey), SortKey: []byte("plain")}
-			calls := []kv.ReadCall{{Hash: get.RoutingHash(), Operation: get, Result: &wire.Result{}}}
+			calls := []kv.ReadCall{{Hash: get.RoutingHash(nil), Operation: get, Result: &wire.Result{}}}
 			for _, shard := range store.Shards() {
-				if shard.State().Shard.HashRange.Contains(get.RoutingHash()) {
+				if shard.State().Shard.HashRange.Contains(get.RoutingHash(nil)) {
 					calls[0].Shard = shard
 				}
 			}
@@ -100,7 +100,7 @@ func checkBackup(t *testing.T, archiveName string) {
 			nodes := newCluster(t, newEmptyDisk)
 			nodes.start(t, 0)
 			operator := nodes.network.Host("operator")
-			requireNoError(t, controller.Bootstrap(t.Context(), operator, storageAddresses, 3))
+			requireNoError(t, adminclient.Bootstrap(t.Context(), operator, storageAddresses, 3))
 			store := nodes.dialClient(t)
 
 			location, err := objectstore.Open(filepath.Join(fixture.directory, "backup"), "")

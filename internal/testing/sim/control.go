@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -46,7 +46,7 @@ func (c *Cluster) Execute(name string, operation *wire.Operation) (*wire.Result,
 func (c *Cluster) Administer(request *wire.ClusterAdminRequest) error {
 	ctx, cancel := context.WithTimeout(c.t.Context(), callTimeout)
 	defer cancel()
-	_, err := controller.Administer(ctx, c.Pool, c.StorageAddresses(), request)
+	_, err := adminclient.Administer(ctx, c.Pool, c.StorageAddresses(), request)
 	c.logger.Info("administer", "request", request, "error", err)
 	return err
 }
@@ -67,7 +67,7 @@ func (c *Cluster) AdministerShard(name string, request *wire.ShardAdminRequest) 
 
 // GetStatus returns the status from any storage node.
 func (c *Cluster) GetStatus() (*wire.ClusterStatus, error) {
-	return controller.FetchStatus(c.t.Context(), c.Pool, c.StorageAddresses())
+	return adminclient.FetchStatus(c.t.Context(), c.Pool, c.StorageAddresses())
 }
 
 // GetReport returns a storage node's report.
@@ -131,12 +131,12 @@ func (c *Cluster) FindLeader(shardID uint64) string {
 	return leaderName
 }
 
-// FindShard returns the ID of the shard that owns a partition key.
+// FindShard returns the ID of the shard that owns a partition key in the namespace of NewClient.
 func (c *Cluster) FindShard(partition string) uint64 {
 	c.t.Helper()
 	for _, state := range c.listCachedStates() {
 		for _, shard := range state.GetShards() {
-			if shard.HashRange.Contains(wire.PartitionHash([]byte(partition))) {
+			if shard.HashRange.Contains(c.options.Namespace.GetShardKey().HashPartition([]byte(partition))) {
 				return shard.ShardId
 			}
 		}
