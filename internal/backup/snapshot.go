@@ -127,7 +127,8 @@ func (s *snapshot) readEntries(ctx context.Context, maxBytes uint32) (*wire.Read
 	var err error
 	// The snapshot survives a broken connection, so a second attempt can save reading it again.
 	for range 2 {
-		request, response := &wire.ReadRangeRequest{SnapshotId: s.SnapshotId, Cursor: s.cursor, MaxBytes: maxBytes}, &wire.ReadRangeResponse{}
+		request, response := &wire.ReadRangeRequest{SnapshotId: s.SnapshotId, Cursor: s.cursor,
+			MaxBytes: maxBytes}, &wire.ReadRangeResponse{}
 		if err = s.cluster.callNode(ctx, s.address, wire.Method_METHOD_READ_RANGE, request, response); err != nil {
 			continue
 		}

@@ -179,7 +179,8 @@ func newVerifyCommand() *cobra.Command {
 				if location.worker.Count > 1 {
 					outcome += " in the share of worker " + location.worker.String()
 				}
-				return flags.printSummary(command, store, summaryJSON{Summary: *source.Summary(), IsComplete: location.worker.Count <= 1}, outcome)
+				return flags.printSummary(command, store,
+					summaryJSON{Summary: *source.Summary(), IsComplete: location.worker.Count <= 1}, outcome)
 			})
 		},
 	}
