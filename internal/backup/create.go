@@ -195,6 +195,9 @@ func (c *creation) addPart(index *partIndex) {
 }
 
 func (c *creation) writePart(ctx context.Context, source *snapshot) error {
+	if err := source.checkRestored(c.namespaces.Included); err != nil {
+		return err
+	}
 	written := &part{
 		First: Hex(source.HashRange.First), Last: Hex(source.HashRange.Last), SnapshotID: Hex(source.SnapshotId),
 		LastVersion: source.State.LastVersion, RequestWatermarkMs: source.State.RequestWatermarkMs,

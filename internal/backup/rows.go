@@ -27,7 +27,11 @@ func (c *Cluster) VisitRows(ctx context.Context, names map[uint32]string, progre
 		return err
 	}
 	readable, _ := c.excludeAbandonedShards([]*wire.HashRange{newFullRange()})
+	namespaces := wire.NewNamespaceSet(slices.Collect(maps.Keys(names))...)
 	visit := func(ctx context.Context, source *snapshot) error {
+		if err := source.checkRestored(namespaces); err != nil {
+			return err
+		}
 		for id, name := range names {
 			if source.State.Namespaces.GetDropped().Contains(id) {
 				return fmt.Errorf("%w: namespace=%q was dropped after the start of the command", ErrConflict, name)
@@ -37,7 +41,6 @@ func (c *Cluster) VisitRows(ctx context.Context, names map[uint32]string, progre
 		defer sink.Close()
 		return source.copyRows(ctx, sink, progress)
 	}
-	namespaces := wire.NewNamespaceSet(slices.Collect(maps.Keys(names))...)
 	return c.traverseRanges(ctx, readable, traversal{targetBytes: partBytes, rowsOnly: true, namespaces: namespaces, visit: visit})
 }
 

@@ -154,6 +154,19 @@ func (s *snapshot) waitForRate(ctx context.Context, sizeBytes int) error {
 	}
 }
 
+// checkRestored returns a conflict if the snapshot has only part of one of namespaces, which are published. trust-survivors
+// has then discarded the end of their restore.
+func (s *snapshot) checkRestored(namespaces *wire.NamespaceSet) error {
+	for _, restore := range s.State.Namespaces.GetRestores() {
+		if !restore.IsFinished && restore.LoadedNamespaces.Overlaps(namespaces) {
+			return fmt.Errorf("%w: shard_id=%d has lost entries of the restore of namespace_id=%d; repeat that restore, or "+
+				"drop the namespace",
+				ErrConflict, s.State.Shard.ShardId, restore.LoadedNamespaces.Bounds[0])
+		}
+	}
+	return nil
+}
+
 // startKeepAlive keeps the snapshot open while its visit waits for the rate limit, an upload or the reader of a pipe.
 func (s *snapshot) startKeepAlive(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)

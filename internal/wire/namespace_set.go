@@ -47,6 +47,19 @@ func (x *NamespaceSet) Covers(other *NamespaceSet) bool {
 	return other == nil || slices.Equal(x.GetBounds(), other.Bounds) || slices.Equal(x.Union(other).GetBounds(), x.GetBounds())
 }
 
+// Overlaps reports whether the sets have an ID in common. One of them then has the start of a run of the other.
+func (x *NamespaceSet) Overlaps(other *NamespaceSet) bool {
+	hasStartOf := func(set, runs *NamespaceSet) bool {
+		for run := range slices.Chunk(runs.GetBounds(), 2) {
+			if set.Contains(run[0]) {
+				return true
+			}
+		}
+		return false
+	}
+	return hasStartOf(x, other) || hasStartOf(other, x)
+}
+
 // CollectNamespaceIDs returns the IDs of namespaces.
 func CollectNamespaceIDs(namespaces []*Namespace) *NamespaceSet {
 	ids := make([]uint32, len(namespaces))

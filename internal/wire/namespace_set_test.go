@@ -25,6 +25,9 @@ func TestNamespaceSetAgreesWithAList(t *testing.T) {
 				t.Fatalf("the union=%v of %v and %v is wrong for id=%d", union, left, right, id)
 			}
 		}
+		if overlaps := slices.ContainsFunc(left, rightSet.Contains); leftSet.Overlaps(rightSet) != overlaps {
+			t.Fatalf("%v overlaps %v: %t, expected %t", left, right, !overlaps, overlaps)
+		}
 		if leftSet.Covers(rightSet) != isCovered {
 			t.Fatalf("%v covers %v: %t, expected %t", left, right, !isCovered, isCovered)
 		}

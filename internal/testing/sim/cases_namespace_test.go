@@ -263,3 +263,35 @@ func TestWorkersInAnyOrderMakeOneBackupAndOneRestore(t *testing.T) {
 		s.inNamespace("copy").verifyValues()
 	})
 }
+
+func TestNamespaceThatHasLostTheEndOfItsRestoreIsNotCopied(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		source, options := s.writeOtherBackup(putSmallValues), copyOptions
+		s.addReadyStorage()
+		s.TransferLeadership(1, "s1")
+		options.SkipPrecheck = true
+		// s0 keeps the start of the restore, and gets no later entry of shard 1.
+		s.requireNoError(s.restoreFrom(hookedStore{source, func() error {
+			time.Sleep(time.Second)
+			s.setFilter(func(sent frame) frameAction {
+				if sent.to == "s0" && hasRaftMessage(sent, func(message *wire.RaftMessage) bool { return len(message.Entries) > 0 }) {
+					return dropFrame
+				}
+				return deliverFrame
+			})
+			return nil
+		}}, options))
+		s.loseAllButLaggingSurvivor()
+		store, err := objectstore.Open(t.TempDir(), "")
+		s.requireNoError(err)
+		_, backupErr := backup.Create(t.Context(), s.connectBackup(backup.Options{}), store, backup.CreateOptions{}, &backup.Progress{})
+		for _, err := range []error{backupErr, s.exportWhile(func() {})} {
+			if !errors.Is(err, backup.ErrConflict) || !strings.Contains(err.Error(), "repeat that restore") {
+				t.Errorf("error=%v, expected a request to repeat the restore", err)
+			}
+		}
+		s.requireNoError(s.restoreFrom(source, options))
+		s.inNamespace("copy").verifyValues()
+		s.writeBackup(backup.Options{})
+	}, disableController, useLargeEntries)
+}
