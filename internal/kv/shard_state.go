@@ -20,6 +20,7 @@ func copyState(state *wire.ShardState) *wire.ShardState {
 		RequestWatermarkMs:     state.RequestWatermarkMs,
 		RequestIdEndMs:         state.RequestIdEndMs,
 		Watches:                state.Watches,
+		Intents:                state.Intents,
 		Restore:                state.Restore,
 		EntryVersion:           state.EntryVersion,
 		RecordMigrationCursor:  state.RecordMigrationCursor,

@@ -377,19 +377,23 @@ const (
 	RefusalCause_REFUSAL_CAUSE_ENTRY_WORK_LIMIT RefusalCause = 1
 	// The shard can apply the operation only after an upgrade.
 	RefusalCause_REFUSAL_CAUSE_ENTRY_VERSION RefusalCause = 2
+	// An Intent locks the partition. The leader proposes the operation again once that has ended.
+	RefusalCause_REFUSAL_CAUSE_INTENT RefusalCause = 180
 )
 
 // Enum value maps for RefusalCause.
 var (
 	RefusalCause_name = map[int32]string{
-		0: "REFUSAL_CAUSE_UNSPECIFIED",
-		1: "REFUSAL_CAUSE_ENTRY_WORK_LIMIT",
-		2: "REFUSAL_CAUSE_ENTRY_VERSION",
+		0:   "REFUSAL_CAUSE_UNSPECIFIED",
+		1:   "REFUSAL_CAUSE_ENTRY_WORK_LIMIT",
+		2:   "REFUSAL_CAUSE_ENTRY_VERSION",
+		180: "REFUSAL_CAUSE_INTENT",
 	}
 	RefusalCause_value = map[string]int32{
 		"REFUSAL_CAUSE_UNSPECIFIED":      0,
 		"REFUSAL_CAUSE_ENTRY_WORK_LIMIT": 1,
 		"REFUSAL_CAUSE_ENTRY_VERSION":    2,
+		"REFUSAL_CAUSE_INTENT":           180,
 	}
 )
 
@@ -2471,11 +2475,12 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x18OPERATION_TYPE_LIST_KEYS\x10\f\x12\x1a\n" +
 	"\x16OPERATION_TYPE_SET_TTL\x10\r\x12\x1a\n" +
 	"\x16OPERATION_TYPE_RESTORE\x10d\x12\x1a\n" +
-	"\x15OPERATION_TYPE_APPEND\x10\x8c\x01*r\n" +
+	"\x15OPERATION_TYPE_APPEND\x10\x8c\x01*\x8d\x01\n" +
 	"\fRefusalCause\x12\x1d\n" +
 	"\x19REFUSAL_CAUSE_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eREFUSAL_CAUSE_ENTRY_WORK_LIMIT\x10\x01\x12\x1f\n" +
-	"\x1bREFUSAL_CAUSE_ENTRY_VERSION\x10\x02B(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
+	"\x1bREFUSAL_CAUSE_ENTRY_VERSION\x10\x02\x12\x19\n" +
+	"\x14REFUSAL_CAUSE_INTENT\x10\xb4\x01B(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_data_proto_rawDescOnce sync.Once
