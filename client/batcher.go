@@ -55,6 +55,8 @@ type laneKey struct {
 	traceParent string
 	// adapterTimeout is the timeout of ExecuteIndependent, and 0 for other calls.
 	adapterTimeout time.Duration
+	// hasIntents is that of the admission.Decision of ExecuteIndependent.
+	hasIntents bool
 }
 
 // lane and its groups are guarded by the stripe's mutex.

@@ -51,7 +51,7 @@ func (c *Client) executeIndependent(named *action, operations []*wire.Operation,
 	var waiter sync.WaitGroup
 	states := make([]operationState, len(operations))
 	sendable := make([]*operationState, 0, len(operations))
-	key, payloadBytes := laneKey{namespace: c.namespace, adapterTimeout: timeout}, 0
+	key, payloadBytes := laneKey{namespace: c.namespace, adapterTimeout: timeout, hasIntents: decision.HasIntents}, 0
 	// A storage node reads one page of key listings per request, and the other calls of that request wait for it.
 	hasListing := false
 	for index, operation := range operations {

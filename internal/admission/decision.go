@@ -8,6 +8,8 @@ type Decision struct {
 	Level    float32
 	// InProgress means that an earlier request of the action has been answered.
 	InProgress bool
+	// HasIntents marks a step of a sidecar's prepared batch. It must not share a frame with calls that may wait for that batch.
+	HasIntents bool
 }
 
 // Merge returns the decision of a request that carries the calls of both actions. It protects the

@@ -38,6 +38,8 @@ type Batch struct {
 	childStates []*wire.ShardState
 	// redisWorkBytes is the cost of the last Redis program.
 	redisWorkBytes int
+	// isTrial is set while a prepared Redis program runs without effect.
+	isTrial bool
 	// discard is nil unless the batch discards an unfinished restore.
 	discard *discard
 	// hasMigratedRecords is set if the batch ends the migration of the shard's records.

@@ -3,7 +3,6 @@ package kv
 import (
 	"fmt"
 
-	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -13,7 +12,7 @@ func ValidateOperation(namespaceID uint32, operation *wire.Operation) *wire.Resu
 	if failure := ValidateOperationFields(namespaceID, operation); failure != nil || operation.Type != wire.OpRedisWrite {
 		return failure
 	}
-	if err := rediscmd.ValidateProgram(operation); err != nil {
+	if err := validateRedisWrite(operation); err != nil {
 		return wire.NewFailure(wire.CodeInvalidArgument, "invalid Redis program: %v", err)
 	}
 	return nil

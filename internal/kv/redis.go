@@ -54,12 +54,12 @@ func (b *Batch) applyRedisProgram(target partition, operation *wire.Operation) (
 	return &wire.Result{Value: bytes.Clone(outcome.Replies)}, err
 }
 
-// runRedisWrite undoes the program if it fails or exceeds meter.
+// runRedisWrite undoes the program if it fails, exceeds meter or is a trial.
 func (b *Batch) runRedisWrite(target partition, operation *wire.Operation, meter *wire.WorkMeter, maxCommandCount int) (rediscmd.Outcome, error) {
 	state, saved := b.view.getRedisState(), b.startChanges()
 	state.rows = redisRows{view: &b.view, shard: b.shard, target: target, step: readStep{state: b.state, batch: b}, meter: meter, startVersion: saved.lastVersion}
 	outcome := state.machine.RunPrefix(operation, &state.rows, b.ttlStartMs, maxCommandCount)
-	if state.rows.err != nil || outcome.Failure != nil || meter.IsExceeded() {
+	if state.rows.err != nil || outcome.Failure != nil || meter.IsExceeded() || b.isTrial {
 		b.undoChanges(saved)
 		return outcome, state.rows.err
 	}

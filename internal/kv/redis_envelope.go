@@ -15,6 +15,9 @@ func (b *Batch) applyRedisWrite(namespaceID uint32, operation *wire.Operation) (
 	if wire.RuleCommitMembers.IsActive(b.state.EntryVersion) && operation.HasRedisEnvelope(wire.RedisMembersEnvelope) {
 		return b.applySharedCommit(namespaceID, operation)
 	}
+	if wire.RuleIntents.IsActive(b.state.EntryVersion) && IsIntentOperation(operation) {
+		return b.applyIntentOperation(namespaceID, operation)
+	}
 	return b.applyWrite(namespaceID, operation)
 }
 
@@ -22,6 +25,14 @@ func (b *Batch) applyRedisWrite(namespaceID uint32, operation *wire.Operation) (
 func validateLoggedProgram(operation *wire.Operation) error {
 	if _, inner := operation.CutRedisEnvelope(wire.RedisMembersEnvelope); inner != nil {
 		operation = inner
+	}
+	return validateRedisWrite(operation)
+}
+
+// validateRedisWrite returns an error unless a leader may propose an OpRedisWrite that it has received.
+func validateRedisWrite(operation *wire.Operation) error {
+	if IsIntentOperation(operation) {
+		return validateIntentOperation(operation)
 	}
 	return rediscmd.ValidateProgram(operation)
 }

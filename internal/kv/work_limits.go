@@ -65,11 +65,22 @@ func newAppliedRequest(request *wire.Request, needsResults bool) appliedRequest 
 
 // applyOperation returns nil for a read unless the request needs results.
 func (b *Batch) applyOperation(request *appliedRequest, operation *wire.Operation) (*wire.Result, error) {
+	if len(b.state.Intents) > 0 {
+		return b.applyBesideIntents(request, operation)
+	}
+	return b.applyUnlockedOperation(request, operation)
+}
+
+// applyUnlockedOperation is applyOperation if no intent excludes operation.
+func (b *Batch) applyUnlockedOperation(request *appliedRequest, operation *wire.Operation) (*wire.Result, error) {
 	switch {
 	case operation.IsWrite():
 		result, err := b.applyMeteredWrite(request, operation)
 		if err != nil || !request.needsResults {
 			return result, err
+		}
+		if result.Code == wire.CodeOK && operation.HasRedisEnvelope(wire.RedisPrepareEnvelope) {
+			return b.readPrepared(request, operation, result)
 		}
 		return b.limitWriteResult(request, operation, result), nil
 	case !request.needsResults:

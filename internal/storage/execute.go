@@ -33,10 +33,10 @@ type execution struct {
 	diskWork   func()
 	// usesLog is set once a part goes through a log.
 	usesLog bool
-	// hasScript is set if a part runs a script, whose time is its own cost and no sign of load.
-	hasScript bool
-	deadline  time.Time
-	span      *tracing.Span
+	// isDelayUnrelated is set if a part runs a script or waits for an intent, which is no sign of load.
+	isDelayUnrelated atomic.Bool
+	deadline         time.Time
+	span             *tracing.Span
 	// queueDelay is the time from the request's arrival until its start.
 	queueDelay time.Duration
 	// pacedFor is the wait for a turn of the limiter's pacer or of the listingLimiter, which is no part of queueDelay.
@@ -53,6 +53,7 @@ type execution struct {
 type writeSet struct {
 	replica.Write
 	execution *execution
+	member    *replica.Replica
 	// indexes gives the position in the execution of each operation in Request.
 	indexes []int
 }
@@ -67,6 +68,18 @@ func (w *writeSet) add(index int) {
 }
 
 func (w *writeSet) finish(results []*wire.Result) {
+	if !slices.ContainsFunc(results, isIntentRefusal) {
+		w.returnResults(results)
+		return
+	}
+	w.execution.isDelayUnrelated.Store(true)
+	go func() {
+		w.execution.node.scope.Run(func() { w.execution.node.repeatAfterIntents(w.member, &w.Write, results) })
+		w.returnResults(results)
+	}()
+}
+
+func (w *writeSet) returnResults(results []*wire.Result) {
 	for position, index := range w.indexes {
 		w.execution.results[index] = results[position]
 	}
@@ -155,6 +168,10 @@ func (e *execution) run() {
 			e.results[index] = table.ByHash[position].BuildNotLeader()
 		case operation.Type == wire.OpListKeys:
 			e.listings.pendingIndexes = append(e.listings.pendingIndexes, index)
+		case operation.Type == wire.OpRedisWrite && kv.IsIntentOperation(operation):
+			if e.results[index] = e.node.checkIntentOperation(table.ByHash[position], operation, hash); e.results[index] == nil {
+				writes.add(e, table.ByHash[position], index)
+			}
 		case operation.IsWrite() || footprint.MayOverlap(operation):
 			if e.results[index] = versionGate.checkOperation(table.ByHash[position], operation, hash); e.results[index] == nil {
 				writes.add(e, table.ByHash[position], index)
@@ -217,7 +234,7 @@ func (e *execution) reply(response *wire.Response) {
 		}
 		// A request that waited for a lost leader or quorum says nothing about the load, nor does a large one's own transfer.
 		isLarge := max(len(e.call.Payload), e.memory.charge.Size()) > quota.MaxSmallBytes || e.pacedFor > 0 || e.listings.readCount > 0
-		if len(response.Results) > 0 && !response.Results[0].Code.IsRetryable() && !isLarge && !e.hasScript {
+		if len(response.Results) > 0 && !response.Results[0].Code.IsRetryable() && !isLarge && !e.isDelayUnrelated.Load() {
 			controller.ObserveDelay(now, resource, now.Sub(e.call.ReceivedAt))
 		}
 		e.node.metrics.latency.Observe(now.Sub(e.call.ReceivedAt).Seconds())
@@ -249,7 +266,7 @@ func (w *writeRouter) add(e *execution, member *replica.Replica, index int) {
 	}
 	writes := (*w)[member]
 	if writes == nil {
-		writes = &writeSet{execution: e}
+		writes = &writeSet{execution: e, member: member}
 		writes.Write = replica.Write{Request: &wire.Request{NamespaceId: e.request.NamespaceId}, Deadline: e.deadline, Finish: writes.finish}
 		(*w)[member] = writes
 	}
@@ -276,6 +293,22 @@ func (n *Node) submitWrite(member *replica.Replica, write *replica.Write) {
 	}
 }
 
+// proposeAndWait is submitWrite for a goroutine that may block.
+func (n *Node) proposeAndWait(member *replica.Replica, request *wire.Request, deadline time.Time) []*wire.Result {
+	finished := make(chan []*wire.Result, 1)
+	n.submitWrite(member, &replica.Write{Request: request, Deadline: deadline, Finish: func(results []*wire.Result) { finished <- results }})
+	select {
+	case results := <-finished:
+		return results
+	case <-n.scope.Done():
+		results := make([]*wire.Result, len(request.Operations))
+		for index, operation := range request.Operations {
+			results[index] = wire.NewUnanswered(operation, "the storage node has stopped")
+		}
+		return results
+	}
+}
+
 // admitWrites returns nil, or a refusal if the shard's replicas cannot take the writes now.
 func (n *Node) admitWrites(member *replica.Replica, request *wire.Request) *wire.Result {
 	current := member.GetLeadership()
@@ -285,7 +318,11 @@ func (n *Node) admitWrites(member *replica.Replica, request *wire.Request) *wire
 	if request.NamespaceId == wire.MetadataNamespaceID {
 		return nil
 	}
-	if reason := n.findDiskRefusalReason(current); reason == wire.RefusalReason_REFUSAL_REASON_DISK_EXHAUSTED ||
+	reason := n.findDiskRefusalReason(current)
+	if reason != wire.RefusalReason_REFUSAL_REASON_DISK_EXHAUSTED && endsIntents(member, request) {
+		return nil
+	}
+	if reason == wire.RefusalReason_REFUSAL_REASON_DISK_EXHAUSTED ||
 		reason == wire.RefusalReason_REFUSAL_REASON_DISK_FULL && slices.ContainsFunc(request.Operations, (*wire.Operation).AddsData) {
 		return wire.NewRefusal(wire.CodeUnavailable, wire.FullDiskRetryAfter, "the shard's disks are full")
 	}

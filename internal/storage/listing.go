@@ -93,7 +93,7 @@ func (e *execution) readListings() {
 	e.listings.readCount++
 	e.unfinished.Store(1)
 	defer e.finishPart()
-	if len(indexes) == 0 {
+	if indexes = e.waitForListedIntents(indexes); len(indexes) == 0 {
 		return
 	}
 	ctx, cancel := context.WithDeadline(e.node.scope.Context(), e.deadline)

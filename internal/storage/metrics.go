@@ -15,6 +15,7 @@ type metrics struct {
 	calls, refusedCalls            prometheus.Counter
 	replicas                       replica.Metrics
 	scripts, scriptConflicts       prometheus.Counter
+	intentWaits, recoveredIntents  prometheus.Counter
 	readQueries                    prometheus.Counter
 	confirmRounds                  prometheus.Counter
 	snapshotsSent                  prometheus.Counter
@@ -42,6 +43,8 @@ func newMetrics() *metrics {
 	m.readQueries = newCounter("read_queries", "Requests of gateways that only validate a read from another replica or from their cache.")
 	m.scripts = newCounter("scripts", "Redis scripts that this node's leaders have queued.")
 	m.scriptConflicts = newCounter("script_conflicts", "Attempts to commit those scripts whose rows had changed.")
+	m.intentWaits = newCounter("intent_waits", "Operations that waited for a prepared Redis pipeline.")
+	m.recoveredIntents = newCounter("recovered_intents", "Prepared Redis programs that a leader tried to end without their sidecar.")
 	m.replicas.Elections = newCounter("elections_won", "Leaderships that this node's replicas have started.")
 	m.snapshotsSent = newCounter("snapshots_sent", "Snapshots sent completely.")
 	m.replicas.SnapshotsInstalled = newCounter("snapshots_installed", "Snapshots installed.")

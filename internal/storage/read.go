@@ -135,6 +135,7 @@ func (s *readSet) completeRead(err error) {
 	if err != nil {
 		e.node.scope.Fail(err)
 	}
+	s.divertLockedReads()
 	e.memory.coverResults(len(s.calls), func(index int) (*wire.Operation, *wire.Result) {
 		return s.calls[index].Operation, s.calls[index].Result
 	})

@@ -25,7 +25,9 @@ func (e *execution) startScript(table *replica.Table, index int) {
 	if e.results[index] = checkRule(table.ByHash[position], wire.RuleCommitMembers); e.results[index] != nil {
 		return
 	}
-	e.usesLog, e.hasScript = true, true
+	isPrepared := kv.FindOwnIntent(table.ByHash[position].GetState(), namespaceID, operation) != nil
+	e.usesLog = true
+	e.isDelayUnrelated.Store(true)
 	e.unfinished.Add(1)
 	job := e.node.newScriptJob(namespaceID, operation, e.deadline)
 	job.Charge = quota.Charge{Pool: e.memory.charge.Pool, Tenant: e.memory.charge.Tenant, IsInProgress: true}
@@ -41,6 +43,10 @@ func (e *execution) startScript(table *replica.Table, index int) {
 			return
 		}
 		e.node.metrics.scripts.Inc()
+		if isPrepared {
+			e.node.scripts.RunPreparedJob(operation.PartitionKey, job)
+			return
+		}
 		e.node.scripts.SubmitJob(scriptrun.Partition{NamespaceID: namespaceID, Key: string(operation.PartitionKey)}, job)
 	}()
 }
@@ -85,21 +91,13 @@ func (n *Node) executeForScript(namespaceID uint32, operation *wire.Operation, d
 
 // executeThroughLog blocks until operation has a result. It reports the delay that the script's request does not.
 func (n *Node) executeThroughLog(member *replica.Replica, namespaceID uint32, operation *wire.Operation, deadline time.Time) *wire.Result {
-	results, startedAt := make(chan *wire.Result, 1), time.Now()
-	n.submitWrite(member, &replica.Write{
-		Request:  &wire.Request{NamespaceId: namespaceID, Operations: []*wire.Operation{operation}},
-		Deadline: deadline,
-		Finish:   func(finished []*wire.Result) { results <- finished[0] },
-	})
-	select {
-	case result := <-results:
-		if result.Code == wire.CodeOK {
-			n.admission.ObserveDelay(time.Now(), admission.Writes, time.Since(startedAt))
-		}
-		return result
-	case <-n.scope.Done():
-		return wire.NewUnanswered(operation, "the storage node has stopped")
+	request, startedAt := &wire.Request{NamespaceId: namespaceID, Operations: []*wire.Operation{operation}}, time.Now()
+	results := n.proposeAndWait(member, request, deadline)
+	if results[0].Code == wire.CodeOK {
+		n.admission.ObserveDelay(time.Now(), admission.Writes, time.Since(startedAt))
 	}
+	n.repeatAfterIntents(member, &replica.Write{Request: request, Deadline: deadline}, results)
+	return results[0]
 }
 
 // fetchScriptRows reads the applied state without confirming the leadership, because the script's commit validates the rows.

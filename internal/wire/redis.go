@@ -63,13 +63,16 @@ func (x *Operation) FetchesScriptClock() bool {
 	return x.Type == OpRedisRead && bytes.HasPrefix(x.Value[min(len(x.Value), RedisProgramHeaderBytes):], encodedRedisTimeCommand)
 }
 
-// CountCommands is CallCount, except that each command of a Redis program counts. Quotas and fair shares
-// use it. It stops at the first malformed command, which the storage node rejects.
+// CountCommands is CallCount, except that each command of a Redis program counts, apart from an envelope.
+// Quotas and fair shares use it. It stops at the first malformed command, which the storage node rejects.
 func (x *Operation) CountCommands() int {
 	if !x.IsRedis() {
 		return x.CallCount()
 	}
 	commandCount := 0
+	if x.HasRedisEnvelope(RedisPrepareEnvelope) || x.HasRedisEnvelope(RedisScriptEnvelope) {
+		commandCount--
+	}
 	for rest := x.Value[min(len(x.Value), RedisProgramHeaderBytes):]; len(rest) > 0 && commandCount < MaxRedisArguments; commandCount++ {
 		rest = skipRedisCommand(rest)
 	}

@@ -33,6 +33,7 @@ const (
 // Short names of the causes of refusals.
 const (
 	CauseEntryWorkLimit = RefusalCause_REFUSAL_CAUSE_ENTRY_WORK_LIMIT
+	CauseIntent         = RefusalCause_REFUSAL_CAUSE_INTENT
 	CauseEntryVersion   = RefusalCause_REFUSAL_CAUSE_ENTRY_VERSION
 )
 

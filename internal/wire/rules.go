@@ -59,6 +59,7 @@ const (
 // The rules of entry version 5.
 const (
 	RuleChecksummedState Rule = EntryVersion5 // A replica's checksum covers every replicated field of the ShardState.
+	RuleIntents          Rule = EntryVersion5 // A prepared Redis program locks its partition until it applies or is cancelled.
 	RuleCommitMembers    Rule = EntryVersion5 // The commit of several scripts can record a reply under each request ID.
 	RuleHashHeader       Rule = EntryVersion5 // EXPIRE and PERSIST of a Redis hash write its header, and none of its fields.
 	RuleAppend           Rule = EntryVersion5 // OpAppend exists, and a put that creates such a sort key raises the counter of versions.

@@ -39,10 +39,11 @@ func (e *delayingExecutor) StartAction(uint64, int32) ActionExecutor {
 	}
 }
 
+// formatIncrements returns writes whose request IDs give each a round trip of its own.
 func formatIncrements(count int) string {
 	var commands strings.Builder
 	for index := range count {
-		fmt.Fprintf(&commands, "INCR key%d\r\n", index)
+		fmt.Fprintf(&commands, "KVGATE.ONCE id INCR key%d\r\n", index)
 	}
 	return commands.String()
 }

@@ -11,6 +11,7 @@ import (
 // stats are the counters of INFO and of the metrics.
 type stats struct {
 	connectionCount, refusedConnectionCount, stalledConnectionCount atomic.Int64
+	batchCount, abandonedBatchCount                                 atomic.Int64
 	commandCount, failedAuthenticationCount, scriptConflictCount    atomic.Int64
 	// failureCounts is parallel to countedCodes.
 	failureCounts [len(countedCodes)]atomic.Int64
@@ -37,6 +38,8 @@ func (s *Server) Collectors() []prometheus.Collector {
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "connections", Help: "Open Redis connections."},
 			func() float64 { return float64(s.countConnections()) }),
 		newCounter("commands_total", "Redis commands received.", nil, &s.stats.commandCount),
+		newCounter("prepared_batches_total", "Batches of commands on several partitions that took effect together.", nil, &s.stats.batchCount),
+		newCounter("abandoned_batches_total", "Batches that could not be prepared, and ran again in smaller parts.", nil, &s.stats.abandonedBatchCount),
 		newCounter("script_conflicts_total", "Attempts to commit scripts whose rows had changed.", nil, &s.stats.scriptConflictCount),
 		newCounter("refused_connections_total", "Connections refused at the connection limit.", nil, &s.stats.refusedConnectionCount),
 		newCounter("stalled_connections_total", "Connections closed by the stall timeout.", nil, &s.stats.stalledConnectionCount),

@@ -35,8 +35,11 @@ func (s *session) runOrdering(arguments [][]byte) {
 
 // runOrderedStep executes some of the first calls, such that they take effect in order. calls[0] is
 // unfinished. A write cannot be undone, so it starts only after every earlier call on another
-// partition has finished, and no later one starts before it has.
+// partition has finished, and no later one starts before it has, unless they form a preparedBatch.
 func (p *pipeline) runOrderedStep(calls []call, emit func(*call) error) error {
+	if p.tryRunBatch(calls) {
+		return nil
+	}
 	readCount := countIndependentReads(calls)
 	if sharedCount := countCallsOnPartition(calls); sharedCount >= readCount {
 		p.runRound(calls, sharedCount)

@@ -95,6 +95,7 @@ type pipeline struct {
 	// apply after a later command, so it is resolved before any command that must follow it.
 	unresolved *unresolvedSet
 	refusals   refusalView
+	window     batchWindow
 	heldBytes  int
 	heldCharge quota.Charge
 

@@ -145,7 +145,8 @@ func TestShutdownRefusesRestOfLongPipeline(t *testing.T) {
 	runWithActions(t, func(t *testing.T, _ *priorityExecutor, server *Server) {
 		const commandCount = 2 * int(drainTimeout/roundTripTime)
 		c := connectThroughPipe(t, server)
-		c.send("kvgate.action id\r\n" + strings.Repeat("set a 1\r\nset b 1\r\n", commandCount/2))
+		// A request ID gives each write a round trip of its own.
+		c.send("kvgate.action id\r\n" + strings.Repeat("kvgate.once id set a 1\r\n", commandCount))
 		synctest.Wait()
 		stopped := make(chan error)
 		go func() { stopped <- server.Shutdown(t.Context()) }()

@@ -27,8 +27,13 @@ var (
 // If it is the first or that of a write, it is fetched again after its size has been reserved; a write's
 // request record then returns the same result. Any other becomes CODE_RESPONSE_FULL.
 func (p *pipeline) executeOperations(operations []*wire.Operation) []*wire.Result {
+	return p.executeOperationsWithin(p.server.options.Timeout, operations)
+}
+
+// executeOperationsWithin is executeOperations with timeout for the round trip.
+func (p *pipeline) executeOperationsWithin(timeout time.Duration, operations []*wire.Operation) []*wire.Result {
 	p.updateHeldCharge()
-	p.results = p.shedder.executeRound(operations, p.results[:0])
+	p.results = p.shedder.executeRound(timeout, operations, p.results[:0])
 	totalBytes := 0
 	for _, result := range p.results {
 		totalBytes += measureResult(result)

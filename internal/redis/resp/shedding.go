@@ -148,11 +148,11 @@ func (s *shedder) isPasswordRemoved() bool {
 }
 
 // executeRound runs operations of admitted commands and appends their results to results.
-func (s *shedder) executeRound(operations []*wire.Operation, results []*wire.Result) []*wire.Result {
+func (s *shedder) executeRound(timeout time.Duration, operations []*wire.Operation, results []*wire.Result) []*wire.Result {
 	if s.isPasswordRemoved() {
 		return append(results, slices.Repeat([]*wire.Result{closingRefusal}, len(operations))...)
 	}
-	return s.measureRound(func() []*wire.Result { return s.executeWithin(s.server.options.Timeout, operations, results) })
+	return s.measureRound(func() []*wire.Result { return s.executeWithin(timeout, operations, results) })
 }
 
 // measureRound returns the results of waitForResults, and reports its duration to the sidecar's admission control.

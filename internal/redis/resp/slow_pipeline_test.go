@@ -46,7 +46,7 @@ func (e *slowExecutor) StartAction(uint64, int32) ActionExecutor {
 // runWithSlowPipelines sends, for each kind of command, a write, slowCommandCount such commands and "ECHO end".
 func runWithSlowPipelines(t *testing.T, run func(*testing.T, *slowExecutor, *Server, *testClient)) {
 	for _, format := range []string{
-		"INCR key%d", "GET changing%d", "MGET a%d b", "WATCH {a}%d\r\nUNWATCH", "KEYS %d", "SCAN 0 MATCH %d", "HSCAN key%d 0",
+		"KVGATE.ONCE id INCR key%d", "GET changing%d", "MGET a%d b", "WATCH {a}%d\r\nUNWATCH", "KEYS %d", "SCAN 0 MATCH %d", "HSCAN key%d 0",
 		"KVGATE.LOOKUP id%d key", "KVGATE.RESOLVE id%d key",
 	} {
 		for _, prefix := range []string{"", "KVGATE.ACTION id\r\n"} {

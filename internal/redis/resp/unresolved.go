@@ -39,6 +39,12 @@ func (p *pipeline) resolveAllWrites(next *call) *wire.Result {
 	if p.ordersByPartition {
 		return nil
 	}
+	// A prepared batch leaves many, and next retries none of those.
+	for len(p.unresolved.requestIDs) > 1 && next.requestID == nil {
+		if failure := p.resolveManyWrites(p.unresolved); failure != nil {
+			return failure
+		}
+	}
 	for partitionKey := range p.unresolved.requestIDs {
 		if failure := p.resolveWrite([]byte(partitionKey), next); failure != nil {
 			return failure
@@ -89,7 +95,7 @@ func (p *pipeline) resolveManyWrites(sets ...*unresolvedSet) (failure *wire.Resu
 			}
 		}
 	}
-	results := p.shedder.executeRound(operations, nil)
+	results := p.shedder.executeRound(p.server.options.Timeout, operations, nil)
 	failure = results[0]
 	for index, result := range results {
 		if isResolved(operations[index].RequestId, result) {

@@ -2,6 +2,7 @@ package scriptrun
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/quota"
@@ -28,6 +29,13 @@ var slotRefusal = wire.NewRefusal(wire.CodeOverloaded, quota.RetryAfter, "other 
 // NewLeaderScheduler returns the scheduler of a storage node, which uses at most cpuCount CPUs.
 func NewLeaderScheduler(cpuCount int, countConflict func()) *Scheduler {
 	return &Scheduler{Cache: NewCache(leaderCacheBytes), Limits: leaderLimits, CountConflict: countConflict, slots: make(chan struct{}, cpuCount)}
+}
+
+// RunPreparedJob runs a script whose intent locks its partition, and returns after job.Finish. The script must apply with or
+// without its sidecar, so it has the limits of any script. The queue of the partition waits for it.
+func (s *Scheduler) RunPreparedJob(partitionKey []byte, job *Job) {
+	job.randomSeed = rand.Uint64()
+	s.runBatch(partitionKey, []*Job{job}, Limits{LuaTime: MaxLuaTime})
 }
 
 // newDecline returns the result of a script that its sidecar must run. Like a conflict it leaves no record, and

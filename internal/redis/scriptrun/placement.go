@@ -23,6 +23,8 @@ type Placement struct {
 	// isCandidate is not set for a script that only reads, which conflicts with nothing and needs no log entry in the sidecar.
 	isCandidate  bool
 	declineCount atomic.Int32
+	// hasSucceeded is set if the latest leader to answer has run the script.
+	hasSucceeded atomic.Bool
 	// localUntil is from monotonic.ConvertToNanos.
 	localUntil atomic.Int64
 }
@@ -39,15 +41,25 @@ func namesWriteCommand(source []byte) bool {
 
 // EncodeCall returns the program that runs the request on a leader, or nil if the sidecar must run it.
 func (r *Request) EncodeCall(now time.Time) []byte {
-	if r.IsTransaction || !isLeaderCommand(r.Commands) {
+	if !r.isCandidate() || r.Scripts[0].Placement.isLocal(now) {
 		return nil
 	}
-	script := r.Scripts[0]
-	if !script.Placement.isCandidate || script.Placement.isLocal(now) {
-		return nil
-	}
-	program := rediscmd.AppendProgramHeader(nil, wire.RedisWrites)
-	return append(rediscmd.AppendCommand(program, [][]byte{[]byte(wire.RedisScriptEnvelope), script.Source}), r.Commands...)
+	return r.EncodeProgram(wire.RedisWrites)
+}
+
+// IsPreparable reports whether the request may have an intent. A leader cannot decline it then, so it must have been cheap the last time.
+func (r *Request) IsPreparable() bool {
+	return r.isCandidate() && r.Scripts[0].Placement.hasSucceeded.Load()
+}
+
+// EncodeProgram is EncodeCall for a request for which IsPreparable has been true.
+func (r *Request) EncodeProgram(flags wire.RedisFlags) []byte {
+	program := rediscmd.AppendProgramHeader(nil, flags)
+	return append(rediscmd.AppendCommand(program, [][]byte{[]byte(wire.RedisScriptEnvelope), r.Scripts[0].Source}), r.Commands...)
+}
+
+func (r *Request) isCandidate() bool {
+	return !r.IsTransaction && r.Scripts[0].Placement.isCandidate && isLeaderCommand(r.Commands)
 }
 
 func (p *Placement) isLocal(now time.Time) bool {
@@ -60,6 +72,7 @@ func (p *Placement) RecordResult(now time.Time, result *wire.Result) (isDeclined
 	switch result.Code {
 	case wire.CodeOK:
 		p.declineCount.Store(0)
+		p.hasSucceeded.Store(true)
 		return false
 	case wire.CodeInvalidArgument:
 		p.declineCount.Store(maxDeclineCount)
@@ -68,6 +81,7 @@ func (p *Placement) RecordResult(now time.Time, result *wire.Result) (isDeclined
 	default:
 		return false
 	}
+	p.hasSucceeded.Store(false)
 	p.localUntil.Store(monotonic.ConvertToNanos(now.Add(localInterval)))
 	return true
 }
