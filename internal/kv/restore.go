@@ -1,10 +1,7 @@
 package kv
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -46,6 +43,10 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 	if step.UnmarshalVTUnsafe(operation.Value) != nil || step.BackupId == 0 || hashRange.Contains(wire.MetadataHash) {
 		return wire.NewFailure(wire.CodeInvalidArgument, "the restore step is malformed"), nil
 	}
+	if step.GetNamespaceStep() != nil && wire.RuleNamespaceLifeCycle.IsActive(b.state.EntryVersion) {
+		return b.applyNamespaceStep(step.GetNamespaceStep(), hashRange)
+	}
+	// The rest serves the replay of logs from before wire.RuleNamespaceLifeCycle.
 	b.shard.restoreStepCount.Add(1)
 	b.state.Watches = nil
 	isOwnBackup := current.GetBackupId() == step.BackupId
@@ -53,7 +54,7 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 	case step.GetLock() != nil:
 		return b.lockForRestore(step.BackupId, step.GetLock())
 	case step.GetUnlock() && isOwnBackup:
-		if b.checksHistory(step) && current.Locked && !isFullyLoaded(b.state) {
+		if b.checksHistory(step) && current.Locked && !isFullyLoaded(current.LoadedRanges, b.state) {
 			return newLostLoadFailure(b.state), nil
 		}
 		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId}
@@ -67,7 +68,7 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 	case !isOwnBackup || !current.Locked:
 		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d is not locked for backup_id=%016x", b.state.Shard.ShardId, step.BackupId), nil
 	case step.GetMarkLoaded():
-		if b.checksHistory(step) && !hasAppliedLoads(current, step.AcknowledgedLoads, hashRange) {
+		if b.checksHistory(step) && !hasAppliedLoads(current.LastLoads, step.AcknowledgedLoads, hashRange) {
 			return newLostLoadFailure(b.state), nil
 		}
 		loaded := wire.MergeHashRanges(append(slices.Clone(current.LoadedRanges), hashRange))
@@ -82,7 +83,7 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 		b.state.Restore = &wire.RestoreState{BackupId: step.BackupId, Locked: true, Loading: true, LoadedRanges: current.LoadedRanges, LastLoads: current.LastLoads}
 		result, err := b.loadEntries(step.GetLoad(), hashRange)
 		if err == nil && result.Code == wire.CodeOK && b.checksHistory(step) {
-			result.Value, err = b.recordLoad(b.state.Restore)
+			b.state.Restore.LastLoads, result.Value, err = b.recordLoad(current.LastLoads)
 		}
 		return result, err
 	}
@@ -127,25 +128,7 @@ func (b *Batch) loadEntries(entries *wire.BackupEntries, hashRange *wire.HashRan
 		}
 	}
 	for _, entry := range entries.GetRecords() {
-		id := parseRequestID(entry.RequestId, b.state)
-		if !bytes.Equal(id.raw, entry.RequestId) {
-			// The backup may have a record for each of several spellings, so this one keeps its own.
-			b.state.CanonicalIdStartMs = id.TimeMs + 1
-			id = parseRequestID(entry.RequestId, b.state)
-		}
-		if id.getSegment().isExpired(b.state.RequestWatermarkMs) {
-			continue
-		}
-		b.view.keyBuffer = id.appendRecordKey(b.view.keyBuffer[:0], newPartition(entry.NamespaceId, entry.PartitionKey), b.state.Shard.HashRange)
-		loaded := &record{isFence: entry.Fence, operationType: entry.OperationType, digest: requestDigest{weak: entry.Digest}, result: entry.Result}
-		if wire.RuleStrongDigest.IsActive(b.state.EntryVersion) {
-			loaded.digest = newRequestDigest(entry.Digest, entry.StrongDigest)
-		}
-		// The result expires when it would have in the cluster that recorded it.
-		if err := b.recordResult(b.view.keyBuffer, loaded, min(cmp.Or(entry.ResultEndMs, math.MaxUint64)-1, b.state.TimeMs)); err != nil {
-			return nil, err
-		}
-		if _, err := b.trackRequestID(id); err != nil {
+		if err := b.loadRecord(entry); err != nil {
 			return nil, err
 		}
 	}
@@ -173,8 +156,10 @@ func (b *Batch) checkEntries(entries *wire.BackupEntries, hashRange *wire.HashRa
 		}
 	}
 	for _, entry := range entries.GetRecords() {
-		if !isValidPartition(entry.NamespaceId, entry.PartitionKey) || len(entry.RequestId) == 0 || len(entry.RequestId) > wire.MaxRequestIDBytes {
-			return wire.NewFailure(wire.CodeInvalidArgument, "the record with partition_key=%.100q and request_id=%.100q is invalid", entry.PartitionKey, entry.RequestId)
+		if !b.isValidBackupRecord(entry, hashRange) {
+			return wire.NewFailure(wire.CodeInvalidArgument,
+				"the record with partition_key=%.100q, request_id=%.100q and name=%.32x is invalid at entry_version=%d",
+				entry.PartitionKey, entry.RequestId, entry.Keyed.GetName(), b.state.EntryVersion)
 		}
 	}
 	return nil

@@ -22,11 +22,15 @@ func copyState(state *wire.ShardState) *wire.ShardState {
 		Watches:                state.Watches,
 		Intents:                state.Intents,
 		Restore:                state.Restore,
+		Namespaces:             state.Namespaces,
+		DropCursor:             state.DropCursor,
 		EntryVersion:           state.EntryVersion,
 		RecordMigrationCursor:  state.RecordMigrationCursor,
 		CanonicalIdStartMs:     state.CanonicalIdStartMs,
 		IsCorrupt:              state.IsCorrupt,
 		PendingReconfiguration: state.PendingReconfiguration,
+		LastLegacyRecordHour:   state.LastLegacyRecordHour,
+		RowChecksumCursor:      state.RowChecksumCursor,
 		HashHeaderNamespaces:   state.HashHeaderNamespaces,
 		WatchNamespaces:        state.WatchNamespaces,
 		WatchEndMs:             state.WatchEndMs,
@@ -42,6 +46,8 @@ func addStateToChecksum(digest *xxhash.Digest, state *wire.ShardState) error {
 	}
 	replicated := copyState(state)
 	replicated.Shard, replicated.RequestIdEndMs, replicated.IsCorrupt, replicated.PendingReconfiguration = nil, 0, false, nil
+	replicated.RowChecksumCursor = nil
+	replicated.DropCursor = nil
 	// The encoding is deterministic, because a ShardState contains no map.
 	encoded, err := replicated.MarshalVT()
 	if err != nil {

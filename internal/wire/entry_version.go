@@ -34,6 +34,9 @@ func (x *Command) CheckDecodable() error {
 	if x.MinLastVersion != 0 && !RuleMinLastVersion.IsActive(x.EntryVersion) || x.LaterClockMs != 0 && !RuleLaterClock.IsActive(x.EntryVersion) {
 		return fmt.Errorf("command of entry_version=%d has min_last_version=%d and later_clock_ms=%d", x.EntryVersion, x.MinLastVersion, x.LaterClockMs)
 	}
+	if x.DroppedNamespaces != nil && !RuleNamespaceLifeCycle.IsActive(x.EntryVersion) {
+		return fmt.Errorf("command of entry_version=%d has dropped_namespaces", x.EntryVersion)
+	}
 	if err := CheckEntryVersion(x.EntryVersion, MaxEntryVersion); err != nil || !RuleValidatedCommands.IsActive(x.EntryVersion) {
 		return err
 	}
@@ -86,6 +89,9 @@ func checkRestoreStep(encoded []byte) error {
 	}
 	if step.Action == nil || len(step.unknownFields) > 0 {
 		return fmt.Errorf("restore step has no action, or unknown fields=%.32x", step.unknownFields)
+	}
+	if nested := step.GetNamespaceStep(); nested != nil && (nested.Action == nil || len(nested.unknownFields) > 0) {
+		return fmt.Errorf("namespace restore step has no action, or unknown fields=%.32x", nested.unknownFields)
 	}
 	return nil
 }

@@ -58,9 +58,15 @@ const (
 
 // The rules of entry version 5.
 const (
+	RuleNamespaceLifeCycle Rule = EntryVersion5 // A restore loads reserved namespaces, and a command can drop namespaces.
+
 	RuleChecksummedState Rule = EntryVersion5 // A replica's checksum covers every replicated field of the ShardState.
 	RuleIntents          Rule = EntryVersion5 // A prepared Redis program locks its partition until it applies or is cancelled.
+	RuleKeyedRecords     Rule = EntryVersion5 // A request record has a checksum, and keyed digests for its request ID and partition key.
+	RulePurge            Rule = EntryVersion5 // The delete of a partition can also redact its recorded results.
+	RuleOldRowChecksums  Rule = EntryVersion5 // Each replica adds a checksum to the rows that have none.
 	RuleCommitMembers    Rule = EntryVersion5 // The commit of several scripts can record a reply under each request ID.
 	RuleHashHeader       Rule = EntryVersion5 // EXPIRE and PERSIST of a Redis hash write its header, and none of its fields.
+	RuleWatchRows        Rule = EntryVersion5 // A watch is a row, so no other watch displaces it, and a stamp counts a bounded number of rows.
 	RuleAppend           Rule = EntryVersion5 // OpAppend exists, and a put that creates such a sort key raises the counter of versions.
 )

@@ -55,6 +55,7 @@ func init() {
 		"kvgate.once":           {arity: -3, run: (*session).runOnce, allowsTransaction: true},
 		"kvgate.lookup":         {arity: -2, run: (*session).runLookup},
 		"kvgate.resolve":        {arity: 3, run: (*session).runResolve},
+		"kvgate.purge":          {arity: 2, run: (*session).runPurge},
 		"kvgate.crosspartition": {arity: 2, run: (*session).runCrossPartition},
 		"kvgate.clienttimeout":  {arity: 2, run: (*session).runClientTimeout},
 		"kvgate.ordering":       {arity: 2, run: (*session).runOrdering},

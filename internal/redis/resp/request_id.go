@@ -28,6 +28,10 @@ func (s *session) runOnce(arguments [][]byte) {
 		s.dispatchScript(wrapped, requestID)
 	case command == nil && sessionCommands[string(name)].run == nil:
 		s.replyError("%s", describeUnknownCommand(wrapped))
+	case string(name) == "kvgate.purge" && len(wrapped) != 2:
+		s.reject(rediscmd.DescribeWrongArity("kvgate.purge"))
+	case string(name) == "kvgate.purge":
+		s.addPurge(wrapped[1], requestID)
 	case command == nil || !command.IsWrite():
 		s.replyError("ERR KVGATE.ONCE needs a write command, a script or EXEC, got '%.64s'", name)
 	default:

@@ -118,6 +118,7 @@ func (s *session) resetSettings() {
 	s.updateClientTimeout()
 	s.setAuthenticated(s.server.options.CheckPassword == nil)
 	s.endTransaction()
+	s.watched.clearWatches()
 	s.refusedStates, s.settings.ordersByPartition = 0, s.server.options.OrdersByPartition
 	s.enterScope(actionScope{}, s.settings.ordersByPartition)
 }
@@ -301,6 +302,7 @@ func (s *session) finish(cause error) {
 		s.refuseRestOfPipeline()
 	}
 	s.endTransaction()
+	s.watched.clearWatches()
 	s.pipeline.unresolved.memory.releaseAll()
 	s.input.release()
 	s.reader.charge.Release()
