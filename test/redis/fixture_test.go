@@ -135,6 +135,10 @@ func dialRedis(t *testing.T, address string) *connection {
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
 	requireNoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+	return newConnection(socket)
+}
+
+func newConnection(socket net.Conn) *connection {
 	return &connection{socket, bufio.NewReader(socket)}
 }
 

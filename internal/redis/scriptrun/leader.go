@@ -98,7 +98,11 @@ func (b *batch) acquireSlot() bool {
 	if b.hasSlot || !b.scheduler.isOnLeader() {
 		return true
 	}
-	timer := time.NewTimer(maxSlotWait)
+	timeout := time.Until(b.jobs[0].Deadline)
+	if b.mayDecline() {
+		timeout = min(timeout, maxSlotWait)
+	}
+	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
 	case b.scheduler.slots <- struct{}{}:
