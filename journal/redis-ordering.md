@@ -58,12 +58,6 @@ Two refusals deliberately fail nothing. `HELLO 4` is the protocol's negotiation,
 without a configured password asks for the user that the connection already is, and ioredis continues after it as with Redis.
 `CLIENT REPLY OFF` closes the connection: with error replies instead, the client would match them to later commands.
 
-## Cheaper ordered writes
-
-None was found that keeps the guarantee, and none was built. A write to another shard can start only once the earlier one is committed, so
-each costs a commit's latency. Sequencing them in the gateway would save only the sidecar's hop. Overlapping them needs writes that stay invisible until another shard
-has committed, which every read would have to check. The limit is per connection: pipelines of 16 `SET` reached 8,400 per second on 50 connections and 38,600 on 500, on 6 loaded cores.
-
 ## One round for known keys
 
 The run that precedes a round does not have to be this connection's, or recent. The sidecar keeps the fingerprints that it has received in a table of 2 MiB, and looks a program up before it sends the
@@ -83,7 +77,7 @@ With 120 actions outstanding, both together lowered the operations per command f
 Starting from the previous pipeline's lookahead, with a factor of 3, gave 2.8 operations per command but the same CPU per command, because the cost is in the rounds. The commit
 "resp: start from the previous pipeline's lookahead" has that, and "resp: remove the carried lookahead, which saved operations but no CPU" removes it.
 
-Ordered writes are as slow as before, 6 times slower than unordered ones, for the reason above. One takes about 1.05 ms with 4 connections, which is the latency of a single SDK put.
+Ordered writes stayed 6 times slower than unordered ones until [prepared batches](#prepared-batches). One takes about 1.05 ms with 4 connections, which is the latency of a single SDK put.
 
 ## The wait on a shared connection
 
@@ -104,3 +98,37 @@ has then arrived at once, or has filled that memory. A program that generates on
 A generator that is slower than about 10 MB/s, flushes each command and still outruns the cluster cannot be told from callers. It must declare `KVGATE.CLIENTTIMEOUT 0`.
 
 The refusal covers the whole backlog, because no command may overtake a refused write. The connection then starts again with an empty queue, so the cluster stays busy.
+
+## Prepared batches
+
+With one commit for each change of partition, a Node process got 300 to 1,000 writes a second, however large the cluster.
+
+The order promises that whoever sees a write, through any interface, then sees the connection's earlier ones, and that no write applies after an earlier one was refused.
+So a write may become visible only once all earlier ones are durable. Either it waits for them, or readers wait for it. We first concluded that nothing cheaper than the former existed.
+
+| Design | Sequential commits for n writes on s shards | Verdict |
+| --- | --- | --- |
+| One write after another | n | 940/s on one connection, measured |
+| Consecutive writes to one shard share an entry | n(1 - 1/s) | Computed: 9% faster with 12 shards, and under 1% with 120. Not built |
+| Gateways or leaders sequence the writes | n | Saves a hop or two of each commit. Not built |
+| Order by partition for libraries that share a connection | 1 | 27,000/s, measured, but it breaks the guarantee for exactly the clients that cannot see their pipelines |
+| **Lock all partitions, decide, release** | 3 | 23,000/s, measured. Chosen |
+
+The decision is the request record of the batch's first write, so recovery is the existing resolve, and a release is the ordinary write. No row changes in a new way.
+A batch applies whole or not at all. Committing a prefix after a failed preparation would need that length in the decision, because a late duplicate can recreate a cancelled intent.
+A preparation never waits for another, which excludes deadlocks, and a leader refuses it while other operations wait for the partition, which excludes starvation.
+
+`redis-benchmark -t set -d 100` against 3 storage nodes, 2 gateways and a sidecar, all on 4 shared cores. Commands per second in three alternating runs, and the median CPU time of all processes per command:
+
+(table)
+
+What went wrong on the way:
+
+- A batch's steps shared SDK frames with other connections' calls. If such a call waited for the batch's lock, the frame's response waited too, and both hung until recovery after 100 ms.
+  With 16 connections on 100 keys that gave 2,100/s against 9,000/s before. Frames of their own raised it to 6,700/s, and recoveries fell from 656 to 0.
+- The first backoff reset at every success, and the window doubled. With 50 connections on 1,000 keys, 62% of the batches failed, and the rate was 8,600/s against 16,200/s before. A failure now multiplies
+  the pause by 8 and a success only halves it, which gave 15,300/s.
+- A program of several commands can stop early, at a large reply. Its rest would run after the batch's later writes, so the preparation runs it once without effect, and the sidecar abandons a batch that would not finish.
+
+The costs: a write goes through the log twice, other clients can wait two commits for a key, and a fault can leave a whole batch with unknown outcomes instead of one write. A shard that loses its quorum between
+the first two rounds also takes the batch's other partitions with it. A script or transaction ends the batch at its partition's second use, so a pipeline with one global rate limiter between all its writes is still sequential.

@@ -34,7 +34,7 @@ At first, a write that passed over 4,096 of them without finding a live row dele
 ## Several keys
 
 Proxies split `MSET` and `DEL` silently. That is a weaker meaning, so it is an option and the default is `CROSSSLOT`. A
-real commit protocol across shards would make every SDK read check for intents.
+real commit protocol across shards would make every SDK read check for intents. [Ordered pipelines](redis-ordering.md#prepared-batches) later added those, so an atomic `MSET` could now be built on them.
 
 `MGET` is too common to refuse, and independent reads are wrong even without atomic writes: after `SET a` and then `SET b`,
 they can return only the second. The sidecar reads until two reads agree. Equal values or versions are not enough, since an

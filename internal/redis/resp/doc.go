@@ -7,7 +7,8 @@
 // Invariants:
 //   - Replies are in command order. A connection has at most one operation in flight per partition, so
 //     its commands on one partition take effect in order, whatever the executor retries.
-//   - Unless the user has asked for ordering by partition, so do its commands on different partitions.
+//   - Unless the user has asked for ordering by partition, so do its commands on different partitions:
+//     one after another, or together in a preparedBatch.
 //   - No command overtakes a failed one that it must follow, whatever parts their pipeline is executed in.
 //   - A connection whose client reads gets a reply to each well-formed command of a pipeline before it closes,
 //     or else a protocol error, after which it does not send the pipeline again.

@@ -54,8 +54,8 @@ type Options struct {
 	// only for applications that do not rely on that. See journal/redis.md.
 	CrossPartitionMode CrossPartitionMode
 	// OrdersByPartition runs a connection's pipelined commands on different partitions concurrently, as
-	// proxies for Redis do. A pipeline then takes one round trip instead of one per write, but another
-	// client can see a later write without an earlier one, so it is off unless the user asks for it.
+	// proxies for Redis do. A pipeline then takes one round trip instead of three and locks nothing, but another
+	// client can see a later write without an earlier one, so turn it on only for independent writes.
 	// See journal/redis-ordering.md.
 	OrdersByPartition bool
 	// MaxConnections (default DefaultMaxConnections) is the count at which a new connection replaces
