@@ -108,11 +108,11 @@ So a write may become visible only once all earlier ones are durable. Either it 
 
 | Design | Sequential commits for n writes on s shards | Verdict |
 | --- | --- | --- |
-| One write after another | n | 940/s on one connection, measured |
+| One write after another | n | About 1,000/s on one connection |
 | Consecutive writes to one shard share an entry | n(1 - 1/s) | Computed: 9% faster with 12 shards, and under 1% with 120. Not built |
 | Gateways or leaders sequence the writes | n | Saves a hop or two of each commit. Not built |
-| Order by partition for libraries that share a connection | 1 | 27,000/s, measured, but it breaks the guarantee for exactly the clients that cannot see their pipelines |
-| **Lock all partitions, decide, release** | 3 | 23,000/s, measured. Chosen |
+| Order by partition for libraries that share a connection | 1 | about 20,000/s in the table below, but it breaks the guarantee for exactly the clients that cannot see their pipelines |
+| **Lock all partitions, decide, release** | 3 | 12,000 to 20,000/s there. Chosen |
 
 The decision is the request record of the batch's first write, so recovery is the existing resolve, and a release is the ordinary write. No row changes in a new way.
 A batch applies whole or not at all. Committing a prefix after a failed preparation would need that length in the decision, because a late duplicate can recreate a cancelled intent.
@@ -120,7 +120,21 @@ A preparation never waits for another, which excludes deadlocks, and a leader re
 
 `redis-benchmark -t set -d 100` against 3 storage nodes, 2 gateways and a sidecar, all on 4 shared cores. Commands per second in three alternating runs, and the median CPU time of all processes per command:
 
-(table)
+| Connections | Pipeline | Keys | beb1449a | Batches | CPU µs, before and after |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 16 | 100,000 | 660; 980; 1,210 | 3,100; 2,050; 3,600 | 1,360; 622 |
+| 1 | 100 | 100,000 | 660; 1,060; 1,150 | 11,940; 4,080; 14,370 | 1,340; 231 |
+| 1 | 1,000 | 100,000 | 1,020; 1,140; 1,310 | 20,080; 16,080; 20,340 | 1,225; 162 |
+| 16 | 16 | 10,000 | 6,680; 7,960; 8,070 | 8,130; 7,030; 8,950 | 344; 420 |
+| 16 | 16 | 100 | 7,350; 7,790; 7,340 | 6,770; 5,860; 6,790 | 368; 445 |
+| 50 | 100 | 1,000,000 | 10,450; 11,870; 12,170 | 16,230; 15,450; 16,410 | 232; 228 |
+| 50 | 100 | 1,000 | 9,060; 12,030; 13,670 | 8,340; 10,300; 10,520 | 224; 310 |
+| 1 | 100 | 100,000, ordered by partition | 11,670; 18,750; 17,960 | 15,020; 20,340; 25,720 | 145; 151 |
+
+The machine was shared, and the second run of the batches met a busy period. Where many connections write few keys, batches mostly fail and cost 10 to 20%. Those connections already
+share commits with each other, so the gain for one connection decided.
+
+On one connection in an open loop at four times the sequential rate, 2,700 `SET`/s for 15 s had no error and a p99 of 15 ms. With the bound on the wait alone, 60% were refused and p99 was 1.2 s.
 
 What went wrong on the way:
 
