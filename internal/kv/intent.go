@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/kv/cache"
@@ -25,10 +26,10 @@ var (
 	errInvalidPreparation = errors.New("the envelope " + wire.RedisPrepareEnvelope + " is invalid")
 )
 
-// findIntents returns the bounds in state.Intents of those with hash.
+// findIntents returns the bounds in state.Intents of those whose key has hash.
 func findIntents(state *wire.ShardState, hash uint64) (start, end int) {
-	start, _ = slices.BinarySearchFunc(state.Intents, hash, func(intent *wire.Intent, hash uint64) int { return cmp.Compare(intent.Hash, hash) })
-	for end = start; end < len(state.Intents) && state.Intents[end].Hash == hash; {
+	start, _ = slices.BinarySearchFunc(state.Intents, hash, func(intent *wire.Intent, hash uint64) int { return cmp.Compare(intent.KeyHash, hash) })
+	for end = start; end < len(state.Intents) && state.Intents[end].KeyHash == hash; {
 		end++
 	}
 	return start, end
@@ -40,7 +41,7 @@ func ListIntents(state *wire.ShardState, namespaceID uint32, operation *wire.Ope
 	if len(state.GetIntents()) == 0 || operation.Type == wire.OpLookup || operation.Type == wire.OpListKeys || operation.Type == wire.OpRestore {
 		return nil
 	}
-	start, end := findIntents(state, newPartition(namespaceID, operation.PartitionKey).hash)
+	start, end := findIntents(state, wire.HashKey(operation.PartitionKey))
 	for _, intent := range state.Intents[start:end] {
 		if intent.NamespaceId == namespaceID && bytes.Equal(intent.PartitionKey, operation.PartitionKey) {
 			intents = append(intents, intent)
@@ -88,10 +89,10 @@ func validateIntentOperation(operation *wire.Operation) error {
 // applyBesideIntents is applyUnlockedOperation for a shard that has intents. It refuses all operations of a request on a locked
 // partition alike, which keeps their order.
 func (b *Batch) applyBesideIntents(request *appliedRequest, operation *wire.Operation) (*wire.Result, error) {
-	if len(ListIntents(b.state, request.namespaceID, operation)) == 0 || IsIntentOperation(operation) {
+	if len(ListIntents(b.state, request.namespace.id, operation)) == 0 || IsIntentOperation(operation) {
 		return b.applyUnlockedOperation(request, operation)
 	}
-	own := FindOwnIntent(b.state, request.namespaceID, operation)
+	own := FindOwnIntent(b.state, request.namespace.id, operation)
 	switch isResolve := operation.Type == wire.OpResolve; {
 	case isResolve && own == nil:
 		return b.applyUnlockedOperation(request, operation)
@@ -123,12 +124,11 @@ func (b *Batch) removeIntent(intent *wire.Intent) {
 }
 
 // applyIntentOperation takes an operation for which IsIntentOperation is true. It does not run a prepared read; see readPrepared.
-func (b *Batch) applyIntentOperation(namespaceID uint32, operation *wire.Operation) (*wire.Result, error) {
-	target := newPartition(namespaceID, operation.PartitionKey)
+func (b *Batch) applyIntentOperation(target partition, shardKey *wire.ShardKey, operation *wire.Operation) (*wire.Result, error) {
 	if failure := checkOwnership(b.state, target.hash); failure != nil {
 		return failure, nil
 	}
-	own := FindOwnIntent(b.state, namespaceID, operation)
+	own := FindOwnIntent(b.state, target.namespaceID, operation)
 	if operation.HasRedisEnvelope(wire.RedisCancelEnvelope) {
 		b.removeIntent(own)
 		return &wire.Result{}, nil
@@ -138,8 +138,8 @@ func (b *Batch) applyIntentOperation(namespaceID uint32, operation *wire.Operati
 		return nil, errInvalidPreparation
 	}
 	if own == nil {
-		intent.Hash, intent.NamespaceId = target.hash, namespaceID
-		if failure, err := b.addIntent(intent, operation); failure != nil || err != nil {
+		intent.KeyHash, intent.NamespaceId, intent.ShardKey = wire.HashKey(target.key), target.namespaceID, shardKey
+		if failure, err := b.addIntent(target, intent, operation); failure != nil || err != nil {
 			return failure, err
 		}
 	}
@@ -160,7 +160,7 @@ func (b *Batch) applyIntentOperation(namespaceID uint32, operation *wire.Operati
 }
 
 // addIntent never waits, so batches cannot deadlock. It returns nil or the failure of preparation.
-func (b *Batch) addIntent(intent *wire.Intent, preparation *wire.Operation) (*wire.Result, error) {
+func (b *Batch) addIntent(target partition, intent *wire.Intent, preparation *wire.Operation) (*wire.Result, error) {
 	if others := ListIntents(b.state, intent.NamespaceId, preparation); len(others) > 0 && (intent.IsWrite() || others[0].IsWrite()) {
 		return wire.NewFailure(wire.CodeConditionFailed, "another pipeline has prepared the partition"), nil
 	}
@@ -172,12 +172,16 @@ func (b *Batch) addIntent(intent *wire.Intent, preparation *wire.Operation) (*wi
 		return wire.NewFailure(wire.CodeConditionFailed, "the shard has its limit of %d intents or %d bytes", maxIntentCount, maxIntentBytes), nil
 	}
 	if intent.IsWrite() {
-		if isNew, err := b.isNewRequest(intent.NamespaceId, preparation); err != nil || !isNew {
+		if isNew, err := b.isNewRequest(target, preparation); err != nil || !isNew {
 			return wire.NewFailure(wire.CodeConditionFailed, "request_id=%q is not new", intent.RequestId), err
 		}
 	}
-	_, end := findIntents(b.state, intent.Hash)
-	b.state.Intents = slices.Concat(b.state.Intents[:end], []*wire.Intent{intent.CloneVT()}, b.state.Intents[end:])
+	// The intent outlasts the memory of its log entry, to which a string can refer too.
+	if intent = intent.CloneVT(); intent.ShardKey != nil {
+		intent.ShardKey.Separator = strings.Clone(intent.ShardKey.Separator)
+	}
+	_, end := findIntents(b.state, intent.KeyHash)
+	b.state.Intents = slices.Concat(b.state.Intents[:end], []*wire.Intent{intent}, b.state.Intents[end:])
 	return nil, nil
 }
 
@@ -190,9 +194,10 @@ func (b *Batch) readPrepared(request *appliedRequest, operation *wire.Operation,
 	if b.resultBytes > maxBatchResultBytes {
 		return &wire.Result{Code: wire.CodeResponseFull}, nil
 	}
-	call := ReadCall{Shard: b.shard, Hash: read.RoutingHash(), Operation: read, TTLStartMs: b.ttlStartMs, Result: &wire.Result{}}
+	hash := read.RoutingHash(request.namespace.shardKey)
+	call := ReadCall{Shard: b.shard, Hash: hash, Operation: read, TTLStartMs: b.ttlStartMs, Result: &wire.Result{}}
 	b.view.arena.expectedValueCount = 0
-	err := b.view.executeRead(request.namespaceID, readStep{call: &call, state: b.state, cacheEpoch: cache.NoFill, batch: b}, &request.budget)
+	err := b.view.executeRead(request.namespace.id, readStep{call: &call, state: b.state, cacheEpoch: cache.NoFill, batch: b}, &request.budget)
 	b.resultBytes += len(call.Result.Value)
 	if call.ExpiresAtMs != 0 {
 		call.Result.Version = call.ExpiresAtMs - b.state.TimeMs
@@ -203,6 +208,6 @@ func (b *Batch) readPrepared(request *appliedRequest, operation *wire.Operation,
 // keepOwnIntents drops the intents outside the hash range of state, which must not be published yet.
 func keepOwnIntents(state *wire.ShardState) {
 	state.Intents = slices.DeleteFunc(slices.Clone(state.Intents), func(intent *wire.Intent) bool {
-		return !state.Shard.HashRange.Contains(intent.Hash)
+		return !state.Shard.HashRange.Contains(intent.ShardKey.HashPartition(intent.PartitionKey))
 	})
 }

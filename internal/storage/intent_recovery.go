@@ -58,12 +58,12 @@ func (n *Node) startIntentRecovery(member *replica.Replica, intents []*wire.Inte
 
 // recoverIntents is safe at any time: it fences a decision that has not applied, and the sidecar then runs its batch again.
 func (n *Node) recoverIntents(member *replica.Replica, example *wire.Intent) {
-	decision := n.executeOnLeader(example.NamespaceId, example.BuildResolve())
+	decision := n.executeOnLeader(example.BuildRequest(example.BuildResolve()))
 	if decision.Code != wire.CodeOK && decision.Code != wire.CodeRequestIDExpired {
 		n.scope.Sleep(intentRecoveryDelay)
 		return
 	}
-	request, deadline := &wire.Request{NamespaceId: example.NamespaceId}, time.Now().Add(completionTimeout)
+	request, deadline := example.BuildRequest(), time.Now().Add(completionTimeout)
 	var scripts sync.WaitGroup
 	defer scripts.Wait()
 	for _, intent := range member.GetState().GetIntents() {
@@ -86,20 +86,22 @@ func (n *Node) recoverIntents(member *replica.Replica, example *wire.Intent) {
 
 // recoverScript cancels the intent of a script that no leader can run.
 func (n *Node) recoverScript(member *replica.Replica, intent *wire.Intent, script *wire.Operation, deadline time.Time) {
-	job := n.newScriptJob(intent.NamespaceId, script, deadline)
+	namespace := &wire.Namespace{Id: intent.NamespaceId, ShardKey: intent.ShardKey}
+	job := n.newScriptJob(namespace, script, deadline)
 	job.Charge.Pool = n.limiter.Responses
 	job.Finish = func(*wire.Result, []byte, int) { job.Charge.Release() }
 	var failure *wire.Result
 	if job.Request, failure = n.scripts.ParseCall(script); failure != nil {
-		n.executeThroughLog(member, intent.NamespaceId, intent.BuildCompletion(false), deadline)
+		n.executeThroughLog(member, namespace, intent.BuildCompletion(false), deadline)
 		return
 	}
 	n.scripts.RunPreparedJob(script.PartitionKey, job)
 }
 
-// executeOnLeader tries each replica of the partition of operation, and the leaders that they name, once.
-func (n *Node) executeOnLeader(namespaceID uint32, operation *wire.Operation) *wire.Result {
-	state, hash := n.ClusterState(), operation.RoutingHash()
+// executeOnLeader tries each replica of the partition of request's one operation, and the leaders that they name, once.
+func (n *Node) executeOnLeader(request *wire.Request) *wire.Result {
+	state, hash := n.ClusterState(), request.Operations[0].RoutingHash(request.ShardKey)
+	request.ClusterId = state.GetClusterId()
 	var candidates []uint64
 	for _, shard := range state.GetShards() {
 		if shard.HashRange.Contains(hash) {
@@ -115,7 +117,7 @@ func (n *Node) executeOnLeader(namespaceID uint32, operation *wire.Operation) *w
 			continue
 		}
 		tried[node.Id] = true
-		result = n.executeOnNode(node, &wire.Request{ClusterId: state.ClusterId, NamespaceId: namespaceID, Operations: []*wire.Operation{operation}})
+		result = n.executeOnNode(node, request)
 		if leader := result.GetDetail().GetLeader(); leader != nil {
 			candidates = slices.Insert(candidates, 0, leader.NodeId)
 		}

@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -17,6 +18,7 @@ import (
 type preparedPair struct {
 	t             *testing.T
 	cluster       *sim.Cluster
+	namespaceName string
 	first, second *wire.Operation
 }
 
@@ -42,13 +44,19 @@ func buildPreparation(program, decision *wire.Operation, kind string) *wire.Oper
 
 // runWithPreparedPair uses buildSecond for the second write, which must make its key 1.
 func runWithPreparedPair(t *testing.T, buildSecond func(key string) *wire.Operation, test func(*preparedPair)) {
+	runInNamespace(t, nil, buildSecond, test)
+	runInNamespace(t, &wire.Namespace{Name: "chat", ShardKey: &wire.ShardKey{Separator: ":", Field: 2}}, buildSecond, test)
+}
+
+func runInNamespace(t *testing.T, namespace *wire.Namespace, buildSecond func(key string) *wire.Operation, test func(*preparedPair)) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := sim.Start(t, sim.Options{Seed: 1, GatewayCount: 1, ShardCount: 2})
-		secondKey := "b"
+		cluster := sim.Start(t, sim.Options{Seed: 1, GatewayCount: 1, ShardCount: 2, Namespace: namespace})
+		secondKey := "b:b"
 		for cluster.FindShard(secondKey) == cluster.FindShard("a") {
 			secondKey += "b"
 		}
 		p := &preparedPair{t: t, cluster: cluster, first: buildIncrement("a"), second: buildSecond(secondKey)}
+		p.namespaceName = cmp.Or(namespace.GetName(), "default")
 		p.expectCode(buildPreparation(p.first, p.first, wire.PreparedWrite), wire.CodeOK)
 		p.expectCode(buildPreparation(p.second, p.first, wire.PreparedWrite), wire.CodeOK)
 		test(p)
@@ -59,11 +67,16 @@ func runWithPreparedPair(t *testing.T, buildSecond func(key string) *wire.Operat
 // expectCode sends operation through the gateway, again after each retryable failure.
 func (p *preparedPair) expectCode(operation *wire.Operation, expected wire.Code) (result *wire.Result) {
 	p.t.Helper()
-	p.cluster.WaitUntil(recoveryTimeout, func() (err error) {
-		if result, err = p.cluster.Execute(p.cluster.GatewayNames()[0], operation); err == nil && result.Code.IsRetryable() {
-			err = fmt.Errorf("result=%v", result)
+	p.cluster.WaitUntil(recoveryTimeout, func() error {
+		request, response := &wire.Request{Namespace: p.namespaceName, Operations: []*wire.Operation{operation}}, &wire.Response{}
+		request.SetTimeout(time.Second)
+		if err := p.cluster.Call(p.cluster.GatewayNames()[0], wire.Method_METHOD_EXECUTE, request, response); err != nil {
+			return err
 		}
-		return err
+		if result = response.ResultAt(0); result.Code.IsRetryable() {
+			return fmt.Errorf("result=%v", result)
+		}
+		return nil
 	})
 	if result.Code != expected {
 		p.t.Fatalf("operation=%v returned %v, expected code=%s", operation, result, expected)

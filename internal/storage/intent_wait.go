@@ -18,7 +18,7 @@ const (
 	maxIntentWait = 400 * time.Millisecond
 )
 
-// intentWaiters counts the operations that intents have refused, by routing hash, until they have applied. The leader prepares
+// intentWaiters counts the operations that intents have refused, by the hash of their partition key, until they have applied. The leader prepares
 // no new intent for those partitions, so a stream of batches cannot starve them. The zero value is ready.
 type intentWaiters struct {
 	mutex  sync.Mutex
@@ -32,7 +32,7 @@ func (w *intentWaiters) addOperations(operations []*wire.Operation, delta int) {
 		w.counts = map[uint64]int{}
 	}
 	for _, operation := range operations {
-		hash := operation.RoutingHash()
+		hash := wire.HashKey(operation.PartitionKey)
 		if w.counts[hash] += delta; w.counts[hash] == 0 {
 			delete(w.counts, hash)
 		}
@@ -46,11 +46,11 @@ func (w *intentWaiters) hasWaiter(hash uint64) bool {
 }
 
 // checkIntentOperation returns nil if member may propose operation, for which kv.IsIntentOperation is true.
-func (n *Node) checkIntentOperation(member *replica.Replica, operation *wire.Operation, hash uint64) *wire.Result {
+func (n *Node) checkIntentOperation(member *replica.Replica, operation *wire.Operation) *wire.Result {
 	if failure := checkRule(member, wire.RuleIntents); failure != nil || !operation.HasRedisEnvelope(wire.RedisPrepareEnvelope) {
 		return failure
 	}
-	if n.intentWaiters.hasWaiter(hash) {
+	if n.intentWaiters.hasWaiter(wire.HashKey(operation.PartitionKey)) {
 		return wire.NewFailure(wire.CodeConditionFailed, "other operations wait for the partition")
 	}
 	return nil
@@ -86,7 +86,9 @@ func (n *Node) repeatAfterIntents(member *replica.Replica, write *replica.Write,
 		if !n.waitForIntents(member, intents, deadline) {
 			return
 		}
-		request := &wire.Request{NamespaceId: namespaceID, MaxResponseBytes: write.Request.MaxResponseBytes, Operations: operations}
+		request := &wire.Request{
+			NamespaceId: namespaceID, ShardKey: write.Request.ShardKey, MaxResponseBytes: write.Request.MaxResponseBytes, Operations: operations,
+		}
 		for position, result := range n.proposeAndWait(member, request, write.Deadline) {
 			results[indexes[position]] = result
 		}
@@ -124,7 +126,7 @@ func listRemainingIntents(member *replica.Replica, intents []*wire.Intent) []*wi
 func (e *execution) waitForListedIntents(indexes []int) []int {
 	table := e.node.replicas.GetTable()
 	return slices.DeleteFunc(indexes, func(index int) bool {
-		position := table.FindByHash(e.request.Operations[index].RoutingHash())
+		position := table.FindByHash(e.request.Operations[index].RoutingHash(e.request.ShardKey))
 		if position < 0 {
 			return false
 		}

@@ -49,6 +49,11 @@ func (x *Operation) ParsePreparation() (intent *Intent, prepared *Operation) {
 	return intent, prepared
 }
 
+// BuildRequest returns a request to a storage node in the intent's namespace.
+func (x *Intent) BuildRequest(operations ...*Operation) *Request {
+	return &Request{NamespaceId: x.NamespaceId, ShardKey: x.ShardKey, Operations: operations}
+}
+
 // IsWrite reports whether the intent has a program to apply.
 func (x *Intent) IsWrite() bool { return len(x.Program) > 0 }
 

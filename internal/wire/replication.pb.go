@@ -121,7 +121,7 @@ type ShardState struct {
 	IsCorrupt bool `protobuf:"varint,50,opt,name=is_corrupt,json=isCorrupt,proto3" json:"is_corrupt,omitempty"`
 	// Present while a forced reconfiguration has applied part of the log. The node finishes it before it starts.
 	PendingReconfiguration *ForceReconfiguration `protobuf:"bytes,51,opt,name=pending_reconfiguration,json=pendingReconfiguration,proto3" json:"pending_reconfiguration,omitempty"`
-	// From entry version 5 on. In the order of hash, and then of their creation.
+	// From entry version 5 on. In the order of key_hash, and then of their creation.
 	Intents []*Intent `protobuf:"bytes,180,rep,name=intents,proto3" json:"intents,omitempty"`
 	// From entry version 5 on: the last hour that can have records or results of earlier versions.
 	LastLegacyRecordHour uint32 `protobuf:"varint,120,opt,name=last_legacy_record_hour,json=lastLegacyRecordHour,proto3" json:"last_legacy_record_hour,omitempty"`
@@ -323,18 +323,21 @@ func (x *ShardState) GetWatchEndMs() uint64 {
 
 // Intent is a prepared Redis program, which locks its partition until a decision in another partition has applied or is fenced.
 type Intent struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Hash         uint64                 `protobuf:"fixed64,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	NamespaceId  uint32                 `protobuf:"varint,2,opt,name=namespace_id,json=namespaceId,proto3" json:"namespace_id,omitempty"`
-	PartitionKey []byte                 `protobuf:"bytes,3,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
-	RequestId    []byte                 `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The HashKey of partition_key.
+	KeyHash      uint64 `protobuf:"fixed64,1,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
+	NamespaceId  uint32 `protobuf:"varint,2,opt,name=namespace_id,json=namespaceId,proto3" json:"namespace_id,omitempty"`
+	PartitionKey []byte `protobuf:"bytes,3,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
+	RequestId    []byte `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The value of the OPERATION_TYPE_REDIS_WRITE to apply. Empty for a read, whose intent only excludes writes.
 	Program []byte `protobuf:"bytes,5,opt,name=program,proto3" json:"program,omitempty"`
 	// The write whose request record is the decision. It is this one for the first intent of a batch.
 	DecisionPartitionKey []byte `protobuf:"bytes,6,opt,name=decision_partition_key,json=decisionPartitionKey,proto3" json:"decision_partition_key,omitempty"`
 	DecisionRequestId    []byte `protobuf:"bytes,7,opt,name=decision_request_id,json=decisionRequestId,proto3" json:"decision_request_id,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// That of the namespace, if it has one.
+	ShardKey      *ShardKey `protobuf:"bytes,8,opt,name=shard_key,json=shardKey,proto3" json:"shard_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Intent) Reset() {
@@ -367,9 +370,9 @@ func (*Intent) Descriptor() ([]byte, []int) {
 	return file_internal_wire_replication_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Intent) GetHash() uint64 {
+func (x *Intent) GetKeyHash() uint64 {
 	if x != nil {
-		return x.Hash
+		return x.KeyHash
 	}
 	return 0
 }
@@ -412,6 +415,13 @@ func (x *Intent) GetDecisionPartitionKey() []byte {
 func (x *Intent) GetDecisionRequestId() []byte {
 	if x != nil {
 		return x.DecisionRequestId
+	}
+	return nil
+}
+
+func (x *Intent) GetShardKey() *ShardKey {
+	if x != nil {
+		return x.ShardKey
 	}
 	return nil
 }
@@ -1983,16 +1993,17 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x16hash_header_namespaces\x18\x82\x01 \x01(\x06R\x14hashHeaderNamespaces\x12*\n" +
 	"\x10watch_namespaces\x18\x83\x01 \x01(\x06R\x0fwatchNamespaces\x12!\n" +
 	"\fwatch_end_ms\x18\x84\x01 \x01(\x04R\n" +
-	"watchEndMs\"\x83\x02\n" +
-	"\x06Intent\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\x06R\x04hash\x12!\n" +
+	"watchEndMs\"\xbc\x02\n" +
+	"\x06Intent\x12\x19\n" +
+	"\bkey_hash\x18\x01 \x01(\x06R\akeyHash\x12!\n" +
 	"\fnamespace_id\x18\x02 \x01(\rR\vnamespaceId\x12#\n" +
 	"\rpartition_key\x18\x03 \x01(\fR\fpartitionKey\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x04 \x01(\fR\trequestId\x12\x18\n" +
 	"\aprogram\x18\x05 \x01(\fR\aprogram\x124\n" +
 	"\x16decision_partition_key\x18\x06 \x01(\fR\x14decisionPartitionKey\x12.\n" +
-	"\x13decision_request_id\x18\a \x01(\fR\x11decisionRequestId\"\x85\x01\n" +
+	"\x13decision_request_id\x18\a \x01(\fR\x11decisionRequestId\x120\n" +
+	"\tshard_key\x18\b \x01(\v2\x13.kvgate.v1.ShardKeyR\bshardKey\"\x85\x01\n" +
 	"\x05Watch\x12\x1f\n" +
 	"\vprefix_hash\x18\x01 \x01(\x06R\n" +
 	"prefixHash\x12!\n" +
@@ -2172,12 +2183,13 @@ var file_internal_wire_replication_proto_goTypes = []any{
 	(*ShardDescriptor)(nil),      // 21: kvgate.v1.ShardDescriptor
 	(*ShardNamespaces)(nil),      // 22: kvgate.v1.ShardNamespaces
 	(*ForceReconfiguration)(nil), // 23: kvgate.v1.ForceReconfiguration
-	(*HashRange)(nil),            // 24: kvgate.v1.HashRange
-	(*LoadPosition)(nil),         // 25: kvgate.v1.LoadPosition
-	(*Request)(nil),              // 26: kvgate.v1.Request
-	(*NamespaceSet)(nil),         // 27: kvgate.v1.NamespaceSet
-	(*Node)(nil),                 // 28: kvgate.v1.Node
-	(NodeCondition)(0),           // 29: kvgate.v1.NodeCondition
+	(*ShardKey)(nil),             // 24: kvgate.v1.ShardKey
+	(*HashRange)(nil),            // 25: kvgate.v1.HashRange
+	(*LoadPosition)(nil),         // 26: kvgate.v1.LoadPosition
+	(*Request)(nil),              // 27: kvgate.v1.Request
+	(*NamespaceSet)(nil),         // 28: kvgate.v1.NamespaceSet
+	(*Node)(nil),                 // 29: kvgate.v1.Node
+	(NodeCondition)(0),           // 30: kvgate.v1.NodeCondition
 }
 var file_internal_wire_replication_proto_depIdxs = []int32{
 	20, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
@@ -2187,38 +2199,39 @@ var file_internal_wire_replication_proto_depIdxs = []int32{
 	3,  // 4: kvgate.v1.ShardState.watches:type_name -> kvgate.v1.Watch
 	23, // 5: kvgate.v1.ShardState.pending_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
 	2,  // 6: kvgate.v1.ShardState.intents:type_name -> kvgate.v1.Intent
-	24, // 7: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
-	25, // 8: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
-	21, // 9: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
-	14, // 10: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.MinLogPosition
-	26, // 11: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
-	27, // 12: kvgate.v1.Command.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
-	21, // 13: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
-	21, // 14: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
-	8,  // 15: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
-	28, // 16: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
-	29, // 17: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
-	29, // 18: kvgate.v1.Heartbeat.reported_condition:type_name -> kvgate.v1.NodeCondition
-	8,  // 19: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
-	11, // 20: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
-	12, // 21: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
-	15, // 22: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
-	16, // 23: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
-	21, // 24: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
-	13, // 25: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
-	14, // 26: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.MinLogPosition
-	21, // 27: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
-	21, // 28: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
-	14, // 29: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
-	14, // 30: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
-	8,  // 31: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
-	8,  // 32: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
-	1,  // 33: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	24, // 7: kvgate.v1.Intent.shard_key:type_name -> kvgate.v1.ShardKey
+	25, // 8: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
+	26, // 9: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
+	21, // 10: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
+	14, // 11: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.MinLogPosition
+	27, // 12: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
+	28, // 13: kvgate.v1.Command.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
+	21, // 14: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
+	21, // 15: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
+	8,  // 16: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
+	29, // 17: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
+	30, // 18: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
+	30, // 19: kvgate.v1.Heartbeat.reported_condition:type_name -> kvgate.v1.NodeCondition
+	8,  // 20: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
+	11, // 21: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
+	12, // 22: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
+	15, // 23: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
+	16, // 24: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
+	21, // 25: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
+	13, // 26: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
+	14, // 27: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.MinLogPosition
+	21, // 28: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
+	21, // 29: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
+	14, // 30: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
+	14, // 31: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
+	8,  // 32: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
+	8,  // 33: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
+	1,  // 34: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replication_proto_init() }

@@ -107,8 +107,9 @@ func (m *Intent) CloneVT() *Intent {
 		return (*Intent)(nil)
 	}
 	r := new(Intent)
-	r.Hash = m.Hash
+	r.KeyHash = m.KeyHash
 	r.NamespaceId = m.NamespaceId
+	r.ShardKey = m.ShardKey.CloneVT()
 	if rhs := m.PartitionKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -734,7 +735,7 @@ func (this *Intent) EqualVT(that *Intent) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Hash != that.Hash {
+	if this.KeyHash != that.KeyHash {
 		return false
 	}
 	if this.NamespaceId != that.NamespaceId {
@@ -753,6 +754,9 @@ func (this *Intent) EqualVT(that *Intent) bool {
 		return false
 	}
 	if string(this.DecisionRequestId) != string(that.DecisionRequestId) {
+		return false
+	}
+	if !this.ShardKey.EqualVT(that.ShardKey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1773,6 +1777,16 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShardKey != nil {
+		size, err := m.ShardKey.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x42
+	}
 	if len(m.DecisionRequestId) > 0 {
 		i -= len(m.DecisionRequestId)
 		copy(dAtA[i:], m.DecisionRequestId)
@@ -1813,9 +1827,9 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Hash != 0 {
+	if m.KeyHash != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Hash))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KeyHash))
 		i--
 		dAtA[i] = 0x9
 	}
@@ -3372,7 +3386,7 @@ func (m *Intent) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Hash != 0 {
+	if m.KeyHash != 0 {
 		n += 9
 	}
 	if m.NamespaceId != 0 {
@@ -3396,6 +3410,10 @@ func (m *Intent) SizeVT() (n int) {
 	}
 	l = len(m.DecisionRequestId)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ShardKey != nil {
+		l = m.ShardKey.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4688,13 +4706,13 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyHash", wireType)
 			}
-			m.Hash = 0
+			m.KeyHash = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.KeyHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -4883,6 +4901,42 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 			m.DecisionRequestId = append(m.DecisionRequestId[:0], dAtA[iNdEx:postIndex]...)
 			if m.DecisionRequestId == nil {
 				m.DecisionRequestId = []byte{}
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardKey", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ShardKey == nil {
+				m.ShardKey = &ShardKey{}
+			}
+			if err := m.ShardKey.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		default:
@@ -9153,13 +9207,13 @@ func (m *Intent) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Hash", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyHash", wireType)
 			}
-			m.Hash = 0
+			m.KeyHash = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Hash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.KeyHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 2:
 			if wireType != 0 {
@@ -9334,6 +9388,42 @@ func (m *Intent) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DecisionRequestId = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardKey", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ShardKey == nil {
+				m.ShardKey = &ShardKey{}
+			}
+			if err := m.ShardKey.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

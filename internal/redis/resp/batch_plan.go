@@ -77,7 +77,7 @@ func (p *pipeline) planBatch(calls []call) (callCount int) {
 		if next.reply != nil {
 			continue
 		}
-		hash := wire.PartitionHash(next.partitionKey)
+		hash := wire.HashKey(next.partitionKey)
 		groupIndex, found := p.groupIndexes[hash]
 		if !next.isPreparable() || found && !p.groups[groupIndex].tryAdd(calls, callCount) {
 			break

@@ -78,7 +78,7 @@ func (b *preparedBatch) prepareIntents() (failedIndex int) {
 	startedAt := time.Now()
 	b.groupOperations = b.buildOperations(b.calls)
 	decision := b.groupOperations[0]
-	decision.RequestId = wire.NewRequestID(startedAt, decision.RoutingHash())
+	decision.RequestId = wire.NewRequestID(startedAt, wire.HashKey(decision.PartitionKey))
 	preparations := make([]*wire.Operation, len(b.groupOperations))
 	for index, program := range b.groupOperations {
 		if job := b.calls[b.groups[index].first].job; job != nil {

@@ -157,6 +157,7 @@ func (s *session) answerInput() error {
 	defer s.releaseWorkspace()
 	s.recordArrival()
 	parseErr := s.handleInput()
+	s.recordCommands()
 	s.protectIfAuthenticated()
 	s.submitPending()
 	s.arrivals.recordAnswer(time.Now(), s.input.hasUnreadData)
