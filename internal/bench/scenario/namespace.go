@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -40,7 +40,7 @@ func (c *kvgateCluster) createNamespace(ctx context.Context, spec *Spec) error {
 	ctx, cancel := context.WithTimeout(ctx, wire.MaxTimeout)
 	defer cancel()
 	addresses, clusterID := manifest.Addresses(localcluster.RoleStorage), uint64(manifest.ClusterID)
-	config, err := controller.FetchClusterConfig(ctx, pool, addresses, clusterID)
+	config, err := adminclient.FetchClusterConfig(ctx, pool, addresses, clusterID)
 	if err != nil {
 		return fmt.Errorf("read the configuration: %w", err)
 	}
@@ -50,11 +50,11 @@ func (c *kvgateCluster) createNamespace(ctx context.Context, spec *Spec) error {
 	} else {
 		config.Namespaces = append(config.Namespaces, namespace)
 	}
-	revision, err := controller.ApplyConfig(ctx, pool, addresses, clusterID, config, config.Revision)
+	revision, err := adminclient.ApplyConfig(ctx, pool, addresses, clusterID, config, config.Revision)
 	if err != nil {
 		return fmt.Errorf("create namespace=%s: %w", namespace.Name, err)
 	}
-	if unconfirmed := controller.WaitForRevision(ctx, pool, manifest.Addresses(localcluster.RoleGateway), revision); len(unconfirmed) > 0 {
+	if unconfirmed := adminclient.WaitForRevision(ctx, pool, manifest.Addresses(localcluster.RoleGateway), revision); len(unconfirmed) > 0 {
 		return fmt.Errorf("gateways=%q have not confirmed namespace=%s", unconfirmed, namespace.Name)
 	}
 	return nil

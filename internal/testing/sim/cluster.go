@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/testing/simnet"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -114,13 +114,13 @@ func Start(t testing.TB, options Options) *Cluster {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
-	if err := controller.Bootstrap(ctx, c.Network.Host(OperatorHost), c.StorageAddresses(), options.ShardCount); err != nil {
+	if err := adminclient.Bootstrap(ctx, c.Network.Host(OperatorHost), c.StorageAddresses(), options.ShardCount); err != nil {
 		t.Fatalf("bootstrap: %v", err)
 	}
 	if options.Namespace != nil {
 		config := &wire.ClusterConfig{Namespaces: c.listNamespaces()}
 		request := &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ApplyConfig{ApplyConfig: config}}
-		state, err := controller.Administer(ctx, c.Pool, c.StorageAddresses(), request)
+		state, err := adminclient.Administer(ctx, c.Pool, c.StorageAddresses(), request)
 		if err != nil {
 			t.Fatalf("create namespace=%s: %v", options.Namespace.Name, err)
 		}
