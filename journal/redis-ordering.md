@@ -146,6 +146,8 @@ What went wrong on the way:
 - The first backoff reset at every success, and the window doubled. With 50 connections on 1,000 keys, 62% of the batches failed, and the rate was 8,600/s against 16,200/s before. A failure now multiplies
   the pause by 8 and a success only halves it, which gave 15,300/s.
 - A program of several commands can stop early, at a large reply. Its rest would run after the batch's later writes, so the preparation runs it once without effect, and the sidecar abandons a batch that would not finish.
+- A model-run test found that a prepared script which loops over commands never reached the limit on Lua time, so recovery ran it again for ever and its partition stayed locked. It now commits an error after 1 s.
+  The same test found that dropping a namespace left its intents, and that a late preparation in a dropped namespace depended on records which replicas delete at different times.
 
 The costs: a write goes through the log twice, other clients can wait two commits for a key, and a fault can leave a whole batch with unknown outcomes instead of one write. A shard that loses its quorum between
 the first two rounds also takes the batch's other partitions with it. A script or transaction ends the batch at its partition's second use, so a pipeline with one global rate limiter between all its writes is still sequential.

@@ -133,6 +133,10 @@ func (b *Batch) applyIntentOperation(target partition, shardKey *wire.ShardKey, 
 		b.removeIntent(own)
 		return &wire.Result{}, nil
 	}
+	// Replicas differ in the keys that they still have of a dropped namespace.
+	if refusal := checkNamespace(b.state, target.namespaceID); refusal != nil {
+		return refusal, nil
+	}
 	intent, prepared := operation.ParsePreparation()
 	if intent == nil {
 		return nil, errInvalidPreparation

@@ -49,6 +49,9 @@ func (b *Batch) dropNamespaces(added *wire.NamespaceSet) {
 		}
 	}
 	b.state.Namespaces = next
+	b.state.Intents = slices.DeleteFunc(slices.Clone(b.state.Intents), func(intent *wire.Intent) bool {
+		return next.Dropped.Contains(intent.NamespaceId)
+	})
 	b.state.DropCursor = []byte{tableRows}
 }
 

@@ -79,9 +79,10 @@ func (b *Batch) applySharedCommit(target partition, operation *wire.Operation) (
 	return &wire.Result{Value: result.Value, Detail: detail}, nil
 }
 
-// isNewRequest reports whether applyWrite would execute operation: the shard owns it, and its request ID is valid and has no record.
+// isNewRequest reports whether applyWrite would execute operation: the shard serves it, and its request ID is valid and has no record.
 func (b *Batch) isNewRequest(target partition, operation *wire.Operation) (bool, error) {
-	if checkOwnership(b.state, target.hash) != nil || b.checkRequestTime(parseRequestID(operation.RequestId, b.state)) != nil {
+	if checkOwnership(b.state, target.hash) != nil || checkNamespace(b.state, target.namespaceID) != nil ||
+		b.checkRequestTime(parseRequestID(operation.RequestId, b.state)) != nil {
 		return false, nil
 	}
 	result, err := b.view.lookUpOutcome(target, readStep{call: &ReadCall{Shard: b.shard, Operation: operation}, state: b.state, batch: b})

@@ -49,6 +49,8 @@ type batch struct {
 	observedTimeMs uint64
 	// isCacheOnly makes a fetch fail with cacheMiss.
 	isCacheOnly bool
+	// runDeadline is zero without limits.RunTime.
+	runDeadline time.Time
 	// hasSlot is set while the batch holds one of the scheduler's slots.
 	hasSlot bool
 }
@@ -147,7 +149,7 @@ func (b *batch) fetchRows(operation *wire.Operation) *wire.Result {
 func (b *batch) commitJobs() *wire.Result {
 	first := b.jobs[0]
 	for range MaxAttempts {
-		commit, jobCount, failure := b.draftCommit()
+		commit, jobCount, failure := b.draftOrGiveUp()
 		if b.releaseSlot(); failure == mixedPages {
 			b.scheduler.CountConflict()
 			continue

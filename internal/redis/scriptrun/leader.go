@@ -32,10 +32,10 @@ func NewLeaderScheduler(cpuCount int, countConflict func()) *Scheduler {
 }
 
 // RunPreparedJob runs a script whose intent locks its partition, and returns after job.Finish. The script must apply with or
-// without its sidecar, so it has the limits of any script. The queue of the partition waits for it.
+// without its sidecar, so it has the limits of any script, and always ends with a record. The queue of the partition waits for it.
 func (s *Scheduler) RunPreparedJob(partitionKey []byte, job *Job) {
 	job.randomSeed = rand.Uint64()
-	s.runBatch(partitionKey, []*Job{job}, Limits{LuaTime: MaxLuaTime})
+	s.runBatch(partitionKey, []*Job{job}, Limits{LuaTime: MaxLuaTime, RunTime: MaxLuaTime, IsFinal: true})
 }
 
 // newDecline returns the result of a script that its sidecar must run. Like a conflict it leaves no record, and
@@ -45,7 +45,28 @@ func newDecline(reason string) *wire.Result {
 }
 
 // mayDecline reports whether a job past the batch's limits has a sidecar with higher ones.
-func (b *batch) mayDecline() bool { return b.limits.RunTime > 0 }
+func (b *batch) mayDecline() bool { return b.limits.RunTime > 0 && !b.limits.IsFinal }
+
+// startRun returns the deadline of the first job's next run.
+func (b *batch) startRun() time.Time {
+	if b.limits.RunTime > 0 && (!b.limits.IsFinal || b.runDeadline.IsZero()) {
+		b.runDeadline = time.Now().Add(b.limits.RunTime)
+	}
+	if !b.runDeadline.IsZero() && b.runDeadline.Before(b.jobs[0].Deadline) {
+		return b.runDeadline
+	}
+	return b.jobs[0].Deadline
+}
+
+// draftOrGiveUp is draftCommit, except that a job past a final limit gets a commit with only an error.
+func (b *batch) draftOrGiveUp() (commit *rediscmd.Commit, jobCount int, failure *wire.Result) {
+	commit, jobCount, failure = b.draftCommit()
+	if failure == nil || !b.limits.IsFinal || b.runDeadline.IsZero() || time.Now().Before(b.runDeadline) {
+		return commit, jobCount, failure
+	}
+	reply := resp3.EncodeError("ERR the script was not applied: in a pipeline's batch it may take %s with its commands", b.limits.RunTime)
+	return &rediscmd.Commit{Replies: reply}, 1, nil
+}
 
 // ParseCall returns the request of an operation from EncodeCall, or a failure. It may compile the script, and
 // checks all that the sidecar does, since any client of the binary protocol can send the operation.

@@ -171,3 +171,16 @@ func FuzzParseCall(f *testing.F) {
 		}
 	})
 }
+
+func TestPreparedScriptThatNeverEndsIsRecordedAsError(t *testing.T) {
+	f := newLeaderFixture(t)
+	// Its commands take nearly all of its time, so it does not reach the limit on Lua code.
+	slowCommands := "redis.call('setrange', KEYS[1], 1e6, 'x') while true do redis.call('strlen', KEYS[1]) end"
+	var reply string
+	f.scheduler.RunPreparedJob([]byte("k"), &Job{
+		Request: buildRequest(f.scheduler.Cache, slowCommands), RequestID: []byte("id"), Deadline: time.Now().Add(time.Minute),
+		Execute: f.executeOperation, Finish: func(result *wire.Result, _ []byte, _ int) { reply = string(result.Value) },
+	})
+	f.expectResults([]string{reply}, "-ERR the script was not applied: in a pipeline's batch")
+	f.expectResults(f.runScripts("id:return count", "other:return count"), "request_id_conflict", ":1")
+}

@@ -61,10 +61,7 @@ func (b *batch) runJobs(maxJobCount int) (commit *rediscmd.Commit, jobCount int,
 		return nil, 0, slotRefusal
 	}
 	b.observedTimeMs = 0
-	runner := &runner{batch: b, draft: b.reads.StartDraft(), deadline: b.jobs[0].Deadline, timeLimit: b.limits.LuaTime, draftCharge: b.newCharge()}
-	if b.limits.RunTime > 0 && time.Until(runner.deadline) > b.limits.RunTime {
-		runner.deadline = time.Now().Add(b.limits.RunTime)
-	}
+	runner := &runner{batch: b, draft: b.reads.StartDraft(), deadline: b.startRun(), timeLimit: b.limits.LuaTime, draftCharge: b.newCharge()}
 	defer runner.draftCharge.Release()
 	replies, err := runner.runJob(b.jobs[0])
 	if commit, jobCount = runner.draft.BuildCommit(), 1; err != nil {

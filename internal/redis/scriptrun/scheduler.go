@@ -64,6 +64,8 @@ type Limits struct {
 	// allocations, reads and writes. The last two are 0 for no limit below those of any script.
 	LuaTime, RunTime time.Duration
 	MemoryBytes      int
+	// IsFinal makes RunTime cover all runs together, and a job past it commit an error instead of being declined.
+	IsFinal bool
 }
 
 // A Partition names a queue of a Scheduler.
