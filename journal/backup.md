@@ -80,6 +80,62 @@ gap fails when one backup is restored twice. The counter therefore starts from t
 
 Restoring tokens by default would undo a revocation that followed the backup, so it needs `--restore-tokens`.
 
+## Workers and their cost
+
+One process would need 52 hours for a backup of 40 TB, and 10 days for its restore. Workers must divide that without a coordinator.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Who does what | A fixed share: whole buckets for a backup, every Nth part for a restore | Taking over the work of a slow worker. Each would list and read all 16,384 indexes, and the end of every run would be duplicates |
+| One identity | A conditional put of the header, which each worker reads back | An identity derived from the location, which cannot tell two backups apart |
+| Who finishes | Each worker writes its share and then lists the shares, so the last one sees all | Waiting for the others, which never ends if the workers run in turn |
+| Leftovers | Only parts without an index are deleted, after the manifest | Deleting all unlisted parts. A service that ignores the condition lets a duplicate replace the manifest with one that lists them |
+| Encryption | A wrapper of the store, so indexes and the configuration are covered too | Only the data files, which leaves names of namespaces and tenants readable |
+
+Eleven rounds on a directory, with each of 6 backup workers and 5 restore workers run twice at once and killed at random about 850 times, each
+ended with an equal export. Killed workers fill a node's 16 snapshots for a minute, which made some rounds slow. The listing of a directory used to end
+silently at a file that another process had just renamed; that was found by reading.
+
+Costs are CPU-seconds per GB of generated text, with all processes on 4 shared cores. Three alternating restores of 0.52 GB:
+
+| | MB/s | Command | Storage nodes |
+| --- | --- | --- | --- |
+| beb1449a | 67, 78, 73 | 9.3, 8.4, 9.1 | 53, 46, 50 |
+| Now | 106, 92, 91 | 8.5, 9.7, 9.4 | 39, 47, 48 |
+
+A step had 1 MiB, just above the size of a log entry, so it was staged as fragments first. It now has 256 KiB, and its entries are decoded once
+instead of several times. Those two were not measured apart. The first version of the new restore also scanned all its rows to drop the empty `default`,
+which was 11% of a profile, and no longer does.
+
+In that profile, flushes and compactions took 41% of the storage nodes' time, applying 17%, and most of the rest was the log and the network. The limit is one compressed write per
+replica, about 10 CPU-seconds per GB, so a restore is 4 to 5 times above it. Ingesting tables would approach it, but needs steps of many megabytes,
+which stall a shard that also serves clients. I expected to need it anyway, because random writes reach a write amplification of 11 to 14 at 1 TB. That guess was
+wrong: a part is a sorted run, which overlaps little. Bytes written per byte and replica, with the log:
+
+| Memtable | 0.26 GB | 1.04 GB |
+| --- | --- | --- |
+| Default | 1.82 at 31 CPU-seconds | 2.53 at 44 |
+| 1 MiB, which models 33 and 133 GB per node | 3.15 | 3.44 |
+
+At 0.29 per factor of 4, 1 TB gives 3.9, and the slope of the first row then gives 70 CPU-seconds per GB. The model's own CPU time, 110 and 171, is not used, because
+its tables and cache are tiny. 40 TB in 6 hours is 1.85 GB/s, so 130 cores, or 1.1 per node. Four workers and six nodes cost 8.7 and 51 for 1.04 GB,
+against 8.2 and 44 for one and three. A backup cost 14.5 and 12.7 in one command at the two sizes, and 15.9 and 12.1 in four. Zstandard is 76% of that.
+
+The worst gap was instead the effect on clients. Six HTTP clients beside the restore of 1 GB into their cluster, two alternating runs:
+
+| | Restore | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| No restore | | 1.2 to 1.5 | 3 to 8 |
+| Only the lowest priority | 12 s, 21 s | 11.7, 15.1 | 93, 149 |
+| Paced as snapshots are | 31 s, 25 s | 2.7, 2.4 | 28, 49 |
+
+Three nodes at the minimum rate still need over half of these 4 cores. A node with fewer than 32 requests a second counts as idle, and paces nothing.
+
+## Retries of S3
+
+The library retries ten times with at most a second between them, and covers neither a response's body nor the query of the region. One loop around each
+operation replaces that and two special cases. A deadline per attempt would end a slow upload that still moves, so the connection has an idle deadline instead.
+
 ## Import
 
 Lanes by partition hash, each with one batch in flight, keep the order of a key. At first a lane sent one batch per 4 MiB block of input,

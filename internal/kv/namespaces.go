@@ -1,9 +1,11 @@
 package kv
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -43,7 +45,10 @@ func (b *Batch) dropNamespaces(added *wire.NamespaceSet) {
 		return
 	}
 	next := &wire.ShardNamespaces{Dropped: b.state.Namespaces.GetDropped().Union(added)}
+	// A namespace that a restore replaces has no live row, so its drop need not scan the rows that the restore has loaded.
+	withoutRows := b.state.Namespaces.GetDropped()
 	for _, restore := range b.state.Namespaces.GetRestores() {
+		withoutRows = withoutRows.Union(restore.ReplacedNamespaces)
 		if !next.Dropped.Covers(restore.LoadedNamespaces) {
 			next.Restores = append(next.Restores, restore)
 		}
@@ -52,7 +57,13 @@ func (b *Batch) dropNamespaces(added *wire.NamespaceSet) {
 	b.state.Intents = slices.DeleteFunc(slices.Clone(b.state.Intents), func(intent *wire.Intent) bool {
 		return next.Dropped.Contains(intent.NamespaceId)
 	})
-	b.state.DropCursor = []byte{tableRows}
+	start := []byte{tableRows}
+	if withoutRows.Covers(added) {
+		start = layout.GetPrefixEnd(start)
+	}
+	if len(b.state.DropCursor) == 0 || bytes.Compare(start, b.state.DropCursor) < 0 {
+		b.state.DropCursor = start
+	}
 }
 
 // setRestore replaces state.Namespaces and never modifies it, because published states share it.
