@@ -38,6 +38,8 @@ type Batch struct {
 	childStates []*wire.ShardState
 	// redisWorkBytes is the cost of the last Redis program.
 	redisWorkBytes int
+	// isTrial is set while a prepared Redis program runs without effect.
+	isTrial bool
 	// discard is nil unless the batch discards an unfinished restore.
 	discard *discard
 	// convertedRange is nil unless the batch ends the conversion of legacy records. It covers the children of later splits.

@@ -54,6 +54,9 @@ func (b *Batch) dropNamespaces(added *wire.NamespaceSet) {
 		}
 	}
 	b.state.Namespaces = next
+	b.state.Intents = slices.DeleteFunc(slices.Clone(b.state.Intents), func(intent *wire.Intent) bool {
+		return next.Dropped.Contains(intent.NamespaceId)
+	})
 	start := []byte{tableRows}
 	if withoutRows.Covers(added) {
 		start = layout.GetPrefixEnd(start)

@@ -66,6 +66,14 @@ func newAppliedRequest(request *wire.Request, needsResults bool) appliedRequest 
 
 // applyOperation returns nil for a read unless the request needs results.
 func (b *Batch) applyOperation(request *appliedRequest, operation *wire.Operation) (*wire.Result, error) {
+	if len(b.state.Intents) > 0 {
+		return b.applyBesideIntents(request, operation)
+	}
+	return b.applyUnlockedOperation(request, operation)
+}
+
+// applyUnlockedOperation is applyOperation if no intent excludes operation.
+func (b *Batch) applyUnlockedOperation(request *appliedRequest, operation *wire.Operation) (*wire.Result, error) {
 	switch {
 	case wire.RuleShardKeys.IsActive(b.state.EntryVersion) && wire.HasShardKey(request.namespace.id) && request.namespace.shardKey == nil:
 		return wire.NewFailure(wire.CodeInvalidArgument, "the entry lacks the shard key of namespace_id=%d", request.namespace.id), nil
@@ -73,6 +81,9 @@ func (b *Batch) applyOperation(request *appliedRequest, operation *wire.Operatio
 		result, err := b.applyMeteredWrite(request, operation)
 		if err != nil || !request.needsResults {
 			return result, err
+		}
+		if result.Code == wire.CodeOK && operation.HasRedisEnvelope(wire.RedisPrepareEnvelope) {
+			return b.readPrepared(request, operation, result)
 		}
 		return b.limitWriteResult(request, operation, result), nil
 	case !request.needsResults:
@@ -101,7 +112,7 @@ func (b *Batch) applyMeteredWrite(request *appliedRequest, operation *wire.Opera
 	case b.meter.IsExceeded():
 		return b.newWorkLimitResult(), nil
 	case operation.Type == wire.OpRedisWrite:
-		result, err = b.applyBudgetedRedisWrite(request.namespace.locatePartition(operation.PartitionKey), operation)
+		result, err = b.applyBudgetedRedisWrite(request.namespace, operation)
 	default:
 		result, err = b.applyWrite(request.namespace.locatePartition(operation.PartitionKey), operation)
 	}

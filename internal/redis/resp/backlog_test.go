@@ -22,7 +22,6 @@ func TestBacklogMonitorRefusesOnlyStreamsOfCallers(t *testing.T) {
 		"callers keep arriving":          {40, 25 * time.Millisecond, inputSample{}, true},
 		"pipeline arrives at once":       {10, 25 * time.Millisecond, inputSample{}, false},
 		"few commands follow a pipeline": {3, 300 * time.Millisecond, inputSample{}, false},
-		"generator sends blocks":         {40, 25 * time.Millisecond, inputSample{isPartial: true}, false},
 		"flow control limits the sender": {40, 25 * time.Millisecond, inputSample{isTruncated: true}, false},
 	} {
 		var monitor backlogMonitor
@@ -48,6 +47,7 @@ func dialSlowServer(t *testing.T) *testClient {
 
 func TestSharedConnectionIsRefusedWhileItsCallersKeepArriving(t *testing.T) {
 	c := dialSlowServer(t)
+	c.exchange("INCR key", ":1")
 	var isRefused atomic.Bool
 	sentCounts := make(chan int)
 	go func() {
@@ -75,6 +75,19 @@ func TestLongPipelineOutlastsLimitOnWait(t *testing.T) {
 	_, err := io.WriteString(c, strings.Repeat("KVGATE.ONCE id INCR "+strings.Repeat("k", 1000)+"\r\n", commandCount))
 	requireNoError(t, err)
 	for range commandCount {
+		c.expectLines(":1")
+	}
+}
+
+func TestGeneratedBulkLoadOutlastsLimitOnWait(t *testing.T) {
+	c := dialSlowServer(t)
+	const blockCount, commandsPerBlock = 20, 8
+	for range blockCount {
+		_, err := io.WriteString(c, strings.Repeat("KVGATE.ONCE id INCR "+strings.Repeat("k", 1000)+"\r\n", commandsPerBlock))
+		requireNoError(t, err)
+		time.Sleep(arrivalPrecision)
+	}
+	for range blockCount * commandsPerBlock {
 		c.expectLines(":1")
 	}
 }

@@ -116,7 +116,7 @@ func (i *input) readAhead(maxBytes int) (sample inputSample) {
 			i.charge.Add(-chunkOverheadBytes)
 			break
 		}
-		sample.arrivedAt, sample.isPartial = arrivedAt, buffer[size-1] != '\n'
+		sample.arrivedAt = arrivedAt
 		i.chunks = append(i.chunks, inputChunk{bytes.Clone(buffer[:size]), arrivedAt})
 	}
 	// The socket is empty, so later input arrives after this time.
