@@ -118,7 +118,9 @@ func (f *activeFault) isolateLeaderWithClients() {
 func (f *activeFault) runShortLivedClients(ctx context.Context, gateway string, firstClientIndex int) {
 	const startInterval, lifetime = 10 * time.Millisecond, 100 * time.Millisecond
 	host := f.Network.Host(fmt.Sprintf("c-%d-%s", f.index, gateway))
-	kv, err := client.Dial(ctx, client.Config{Seeds: []string{GetAddress(gateway)}, Network: host, DisableDiscovery: true})
+	kv, err := client.Dial(ctx, client.Config{
+		Seeds: []string{GetAddress(gateway)}, Network: host, DisableDiscovery: true, Namespace: f.options.Namespace.GetName(),
+	})
 	if err != nil {
 		return // Another fault has stopped the gateway.
 	}
