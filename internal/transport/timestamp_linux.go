@@ -27,7 +27,7 @@ func (l timestampListener) Accept() (net.Conn, error) {
 	return conn, err
 }
 
-// timestampConn allows one Read at a time. Its state is in fields, so that Read allocates nothing.
+// timestampConn allows one Read, and one Write or TryWrite, at a time. Its state is in fields, so that Read allocates nothing.
 type timestampConn struct {
 	*net.TCPConn
 	activityTracker
@@ -69,6 +69,16 @@ func (c *timestampConn) readDescriptor(descriptor uintptr) bool {
 		c.raw.clock.markDrained()
 	}
 	return c.errno != unix.EAGAIN
+}
+
+// Write enters the scheduler only if the socket is full. That would wake the runtime's monitor thread, which costs as much as a short write.
+func (c *timestampConn) Write(data []byte) (int, error) {
+	writtenBytes := c.raw.tryWrite(data)
+	if writtenBytes == len(data) {
+		return writtenBytes, nil
+	}
+	size, err := c.TCPConn.Write(data[writtenBytes:])
+	return writtenBytes + size, err
 }
 
 func (c *timestampConn) Close() error {
