@@ -16,16 +16,17 @@ const (
 
 // targets are the delays, in seconds, that one resource is compared with, from the strictest on.
 type targets struct {
-	// protected applies while steady flows share the server with a burst, and hold during any other overload.
-	protected, hold float64
+	// spared applies while steady flows share the server with a burst, and hold during any other overload. protected
+	// lies between them: beside steady flows, a delay well above it starts the shedding.
+	spared, protected, hold float64
 	// limit is the longest delay of a healthy server.
 	limit float64
 }
 
-// interpolate returns protected at protection 1. At protection 0 it returns limit or hold, as strictness is 0 or 1.
+// interpolate returns spared at protection 1. At protection 0 it returns limit or hold, as strictness is 0 or 1.
 func (t targets) interpolate(protection, strictness float64) float64 {
 	unprotected := t.limit * math.Pow(t.hold/t.limit, strictness)
-	return unprotected * math.Pow(t.protected/unprotected, protection)
+	return unprotected * math.Pow(t.spared/unprotected, protection)
 }
 
 // computeBaseLimitLocked returns the harmonic mean of the limits that the requests' timeouts allow, so that
@@ -70,10 +71,12 @@ func (c *Controller) computeTargetsLocked(resource Resource) targets {
 	hold := max(usual+max(holdTolerance, stageLimit/significantRatio), excused)
 	// A queue with less work than a window runs empty between two steps of the loop.
 	protected := max(usual+max(tolerance, significantRatio*windowLength.Seconds()/stageCount), excused)
+	// Half of the tolerance adds about half of the usual tail latency.
+	spared := max((usual+protected)/2, excused)
 	if usual == 0 {
-		protected = hold
+		spared, protected = hold, hold
 	}
-	return targets{protected: protected, hold: hold, limit: max(hold, stageLimit, baseLimit)}
+	return targets{spared: spared, protected: protected, hold: hold, limit: max(hold, stageLimit, baseLimit)}
 }
 
 // computeProtectionLocked returns, from 0 to 1, how clearly steady flows share the server with a burst.
