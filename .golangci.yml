@@ -22,10 +22,10 @@ linters:
         leaves:
           files: ["**/internal/wire/**", "**/internal/connlimit/**", "**/internal/fdlimit/**", "**/internal/balancer/**", "**/internal/admission/**", "**/internal/raftlog/**", "**/internal/quota/**", "**/internal/schedulerdelay/**", "**/internal/monotonic/**", "!$test"]
           list-mode: lax
-          allow: [github.com/kiwave/kvgate/internal/monotonic]
+          allow: [github.com/kiwave/kvgate/internal/monotonic, github.com/kiwave/kvgate/internal/admission/fairqueue]
           deny:
             - pkg: github.com/kiwave/kvgate
-              desc: this package imports no other kvgate package than monotonic
+              desc: this package imports no other kvgate package than monotonic and fairqueue
         wire-only:
           files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/redis/resp/**", "**/internal/redis/rediscmd/**", "**/internal/redis/resp3/**", "**/internal/redis/scriptrun/**", "**/internal/health/**", "!$test"]
           list-mode: lax

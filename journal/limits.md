@@ -1,5 +1,7 @@
 # One ledger for calls and bytes
 
+[fair-queue.md](fair-queue.md) replaces the pauses, the pacer and the bucket of lookups that are described here.
+
 ## Problem
 
 Six limits overlapped: admission's calls and bytes, two memory budgets, a per-node quota, a per-node backlog cap, storage's queue length

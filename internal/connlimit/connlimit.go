@@ -139,6 +139,14 @@ func (l *Limiter) ProtectWithinShare(conn net.Conn, tenant any) bool {
 	return true
 }
 
+// HasSmallTenant reports whether ProtectWithinShare has protected conn for a tenant with fewer connections than the mean.
+func (l *Limiter) HasSmallTenant(conn net.Conn) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	tenant := l.tenants[conn]
+	return tenant != nil && l.countByTenant[tenant]*len(l.countByTenant) < len(l.tenants)
+}
+
 // Unprotect makes conn evictable again.
 func (l *Limiter) Unprotect(conn net.Conn) {
 	l.mutex.Lock()

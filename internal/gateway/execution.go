@@ -70,7 +70,7 @@ type task struct {
 	isLeaderOnly, isLate bool
 	// isResized means that the read has been sent again with a reservation, of which reservedBytes is unused.
 	isResized bool
-	// isPaced means that the read waits for its turn in the limiter's pacer.
+	// isPaced means that the read waits for its turn in Gateway.largeReads.
 	isPaced       bool
 	reservedBytes int32
 }

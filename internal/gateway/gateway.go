@@ -72,6 +72,7 @@ type Gateway struct {
 	telemetry   telemetry.Recorder
 	scheduler   *schedulerdelay.Monitor
 	limiter     *quota.Limiter
+	largeReads  *quota.Scheduler
 	directory   *directory
 	prober      nodeProber
 	outages     outageTable
@@ -144,6 +145,7 @@ func New(config Config) (*Gateway, error) {
 		viewChanged:       make(chan struct{}, 1),
 		executions:        map[*execution]struct{}{},
 	}
+	g.largeReads = limits.NewLargeReadScheduler(g.admission.GetSmallRequestDelay)
 	g.seedChannels = transport.NewPool(transport.ChannelOptions{Network: config.Network, OnSilence: g.handleSilence})
 	g.silenceDetected = make(chan struct{}, 1)
 	g.startedAt, g.hotPartitions.policy = time.Now(), config.Reads.HotPartitions

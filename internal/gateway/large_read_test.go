@@ -49,7 +49,7 @@ func TestLongTimeoutDoesNotLengthenTheQueueOfLargeReads(t *testing.T) {
 	}
 }
 
-// deferLargeReads answers the next readCount operations as a node does whose pacer has a queue of nodeWait.
+// deferLargeReads answers the next readCount operations as a node does whose queue has a wait of nodeWait.
 func (c *fakeCluster) deferLargeReads(readCount int, nodeWait time.Duration) {
 	c.intercept = func(uint64, *wire.Operation) *wire.Result {
 		if readCount--; readCount < 0 {

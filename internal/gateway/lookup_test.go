@@ -75,10 +75,10 @@ func TestOpaqueLookupsAreRateLimited(t *testing.T) {
 		other := newRequest(slices.Repeat([]*wire.Operation{newLookup("id")}, 40)...)
 		other.Tenant = "other"
 		(<-c.startCall(other)).requireCodes(t, slices.Repeat([]wire.Code{wire.CodeOK}, 40)...)
-		// The first tenant may hold what is free, which is 40 less than it holds. Each drained lookup gains it 2.
-		advanceTime(20 * time.Second / quota.LookupsPerSecond)
+		// The tenants are repaid equally, and the first may start again when the second has no debt left and the whole burst is its own.
+		advanceTime(79 * time.Second / quota.LookupsPerSecond)
 		c.callGateway(newLookup("id")).requireCodes(t, wire.CodeOverloaded)
-		advanceTime(time.Second / quota.LookupsPerSecond)
+		advanceTime(2 * time.Second / quota.LookupsPerSecond)
 		c.callGateway(newLookup("id")).requireCodes(t, wire.CodeOK)
 	})
 }

@@ -104,16 +104,17 @@ func (e *execution) resizeReadLocked(now time.Time, index int, refusal *wire.Res
 		return false
 	}
 	task.isResized, task.route, e.resources.hasReservedReads = true, nil, true
-	pacer, delays := e.gateway.limiter.LargeReads, e.gateway.admission
-	if task.isPaced = isLarge && !pacer.TryStart(now, delays, sizeBytes); !task.isPaced {
+	task.isPaced = isLarge && !e.gateway.largeReads.TryStart(now, e.resources.tenant, float64(sizeBytes))
+	if !task.isPaced {
 		task.reservedBytes = int32(sizeBytes)
 		return true
 	}
 	// A waiting read holds no memory, so only the wait limits the queue.
 	e.resources.resultCharge.Add(-sizeBytes)
-	pacer.Enqueue(delays, &quota.PacedRead{
-		Tenant: e.resources.tenant, SizeBytes: sizeBytes, Deadline: e.deadline, Resume: func(isTurn bool) { e.resumeRead(index, sizeBytes, now, isTurn) },
-	})
+	work := quota.Work{
+		Tenant: e.resources.tenant, Cost: float64(sizeBytes), IsInProgress: e.info.InProgress, MaxWait: quota.ComputeMaxWait(e.deadline.Sub(now)),
+	}
+	e.gateway.largeReads.Enqueue(work, func(isTurn bool) { e.resumeRead(index, sizeBytes, isTurn) })
 	return true
 }
 
@@ -124,12 +125,14 @@ func (e *execution) decideLargeReadsLocked(now time.Time, taskIndexes []int32, r
 	if first < 0 || e.resources.hasAcceptedLargeReads || e.resources.pacingRefusal != nil {
 		return
 	}
-	// The node's hint includes the wait in its own pacer.
-	wait := e.gateway.limiter.LargeReads.PredictWait(e.resources.tenant) + max(results[first].RetryAfter()-quota.RetryAfter, 0)
+	// The node's hint includes the wait in its own queue.
+	wait := e.gateway.largeReads.PredictWait(now, e.resources.tenant, e.info.InProgress) + max(results[first].RetryAfter()-quota.RetryAfter, 0)
 	totalWait := wait * time.Duration(e.countPacedRounds(taskIndexes, results))
-	e.resources.hasAcceptedLargeReads = wait <= quota.MaxQueueWait && totalWait <= quota.ComputeAcceptedWait(e.deadline.Sub(now))
+	e.resources.hasAcceptedLargeReads = wait <= quota.MaxAcceptedWait && totalWait <= quota.ComputeAcceptedWait(e.deadline.Sub(now))
 	if !e.resources.hasAcceptedLargeReads {
-		e.resources.pacingRefusal = newPacingRefusal(totalWait)
+		// The hint exceeds the request's timeout, because a retry would only delay the refusal.
+		retryAfter := min(2*totalWait+quota.RetryAfter, wire.MaxTimeout)
+		e.resources.pacingRefusal = wire.NewRefusal(wire.CodeOverloaded, retryAfter, "the tenant has its share of the time for large reads")
 	}
 }
 
@@ -156,21 +159,23 @@ func isLargeReadRefusal(result *wire.Result) bool {
 	return result.Code.IsRefusal() && result.Detail.GetRequiredBytes() > quota.MaxSmallBytes
 }
 
-// resumeRead ends the wait in the pacer of the task at index, which began at enqueuedAt.
-func (e *execution) resumeRead(index, sizeBytes int, enqueuedAt time.Time, isTurn bool) {
+// resumeRead ends the wait of the task at index. A read that has been accepted starts out of turn rather than being
+// refused late, and its tenant's debt then refuses later ones.
+func (e *execution) resumeRead(index, sizeBytes int, isTurn bool) {
 	e.mutex.Lock()
 	now := time.Now()
+	if !isTurn {
+		e.gateway.largeReads.Charge(now, e.resources.tenant, float64(sizeBytes))
+	}
 	if !e.finished && e.results[index] == nil {
 		task := &e.tasks[index]
-		switch task.isPaced = false; {
-		case !isTurn:
-			e.refuseReadLocked(index, newPacingRefusal(now.Sub(enqueuedAt)))
-		case !e.resources.resultCharge.TryAdd(sizeBytes):
-			e.settleLocked(index, e.gateway.refuseForMemory(e.request.Tenant, "responses", 1))
-		default:
+		task.isPaced = false
+		if e.resources.resultCharge.TryAdd(sizeBytes) {
 			task.reservedBytes = int32(sizeBytes)
 			e.resources.tenant.MarkContended(now)
 			e.dispatchLocked(now)
+		} else {
+			e.settleLocked(index, e.gateway.refuseForMemory(e.request.Tenant, "responses", 1))
 		}
 	}
 	e.unlockAndContinue(now)
@@ -179,10 +184,6 @@ func (e *execution) resumeRead(index, sizeBytes int, enqueuedAt time.Time, isTur
 func (e *execution) refuseReadLocked(index int, refusal *wire.Result) {
 	e.countRefusals(causeMemory, 1)
 	e.settleLocked(index, refusal)
-}
-
-func newPacingRefusal(wait time.Duration) *wire.Result {
-	return wire.NewRefusal(wire.CodeOverloaded, min(quota.ComputePacingHint(wait), wire.MaxTimeout), "the tenant has its share of the time for large reads")
 }
 
 // isLargeTransfer reports whether a storage response of payloadBytes is part of a large read or write, whose
@@ -195,7 +196,7 @@ func (e *execution) isLargeTransfer(response *wire.Response, payloadBytes int) b
 // chargeUnreservedLocked charges a response that has arrived without a reservation. If it has come before its turn,
 // the tenant's further large results are reserved, and so paced.
 func (e *execution) chargeUnreservedLocked(now time.Time, payloadBytes int) bool {
-	if payloadBytes > quota.MaxSmallBytes && !e.gateway.limiter.LargeReads.TryStart(now, e.gateway.admission, payloadBytes) {
+	if payloadBytes > quota.MaxSmallBytes && !e.gateway.largeReads.TryStart(now, e.resources.tenant, float64(payloadBytes)) {
 		e.resources.tenant.MarkContended(now)
 	}
 	return e.resources.resultCharge.TryAdd(payloadBytes)

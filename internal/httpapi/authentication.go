@@ -27,6 +27,7 @@ func (e *exchange) authenticate() *problem {
 	} else if problem := e.checkToken(); problem != nil {
 		return problem
 	}
+	e.isAuthenticated = true
 	connlimit.MarkAuthenticated(e.connection.stream.Conn)
 	return nil
 }

@@ -32,7 +32,7 @@ func (e *exchange) serveBatch() *problem {
 			return newResultProblem(failure, nil)
 		}
 		if response.Failure == nil && !slices.ContainsFunc(response.Results, func(result *wire.Result) bool { return result.Code != wire.CodeOverloaded }) {
-			e.recordHint(response.Results[0].RetryAfter())
+			e.waitToRefuse()
 		}
 	}
 	heldBytes := measureResults(response.Results) + dropValues(operations)

@@ -88,7 +88,7 @@ func (e *exchange) screenRequest(callCount int) *problem {
 	if fleet == nil {
 		return nil
 	}
-	if refusal := fleet.CheckEarlyAdmission(e.getReceivedAt(), &e.call, callCount); refusal != nil {
+	if refusal := fleet.CheckEarlyAdmission(e.connection.getReceivedAt(), &e.call, callCount); refusal != nil {
 		return newResultProblem(refusal, nil)
 	}
 	return nil

@@ -26,14 +26,14 @@ type connection struct {
 	stream                  *rejectingConn
 	openedAt, lastRequestAt time.Time
 	requestCount            int
-	// writtenAt is the end of the latest write. A request that arrived before then has waited for its own
-	// client or for the connection's earlier requests, which is no queue of the server.
+	// writtenAt is the end of the latest write or wait for a turn. A request that arrived before then has waited for its own
+	// client, for the connection's earlier requests or for that turn, which says nothing about the server's CPU.
 	writtenAt time.Time
 	// capFraction is this connection's share of the caps, from 0.5 to 1.
 	capFraction float64
 	// protectedTenant is the tenant within whose share the connection is exempt from eviction, or nil.
 	protectedTenant *quota.Tenant
-	pauseState
+	hasBeenServed   bool
 }
 
 // getReceivedAt returns when the data read last arrived, if the connection can tell, or writtenAt if that is
@@ -50,20 +50,22 @@ func (c *connection) getReceivedAt() time.Time {
 
 type connectionKey struct{}
 
-func attachConnection(ctx context.Context, conn net.Conn) context.Context {
+// securedConn is a connection with TLS.
+type securedConn interface{ NetConn() net.Conn }
+
+func (s *Server) attachConnection(ctx context.Context, conn net.Conn) context.Context {
 	stream := conn.(*rejectingConn)
 	conn = stream.Conn
 	// Timestamps belong to the socket, and closing the socket never waits for the peer.
-	if secured, ok := conn.(interface{ NetConn() net.Conn }); ok {
+	if secured, ok := conn.(securedConn); ok {
 		conn = secured.NetConn()
 	}
 	now := time.Now()
-	stream.connection = &connection{Conn: conn, stream: stream, openedAt: now, lastRequestAt: now, capFraction: 1 - rand.Float64()/2}
+	stream.connection = &connection{
+		Conn: conn, stream: stream, openedAt: now, lastRequestAt: now, writtenAt: s.acceptResumedAt, capFraction: 1 - rand.Float64()/2,
+	}
 	return context.WithValue(ctx, connectionKey{}, stream.connection)
 }
-
-// getSoftConnectionLimit returns how many connections may be idle or paused.
-func (s *Server) getSoftConnectionLimit() int64 { return int64(s.options.MaxConnections * 3 / 4) }
 
 // protectWithinShare exempts the connection from eviction, unless the request's tenant has its share of the slots.
 func (e *exchange) protectWithinShare() {
@@ -74,18 +76,30 @@ func (e *exchange) protectWithinShare() {
 	}
 }
 
+// protectConnection exempts the connection from eviction until unprotectConnection, or returns false. Beyond its tenant's share,
+// a connection may be evicted only while it waits for the client. The reserve keeps it from taking the slots that other tenants need.
+func (e *exchange) protectConnection() bool {
+	c, s := e.connection, e.server
+	return c.protectedTenant != nil || s.limiter.Protect(c.stream.Conn, s.options.MaxConnections/reservedConnectionDivisor)
+}
+
+func (e *exchange) unprotectConnection() {
+	if e.connection.protectedTenant == nil {
+		e.server.limiter.Unprotect(e.connection.stream.Conn)
+	}
+}
+
 func (s *Server) trackConnection(conn net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
 		s.connectionCount.Add(1)
 	case http.StateIdle:
-		conn.(*rejectingConn).hasHandler = false
+		conn.(*rejectingConn).hasHandler.Store(false)
 		conn.(*rejectingConn).headers.Reset()
 	case http.StateClosed:
 		s.connectionCount.Add(-1)
 		conn.(*rejectingConn).headerCharge.Release()
 		s.limiter.Release(conn.(*rejectingConn).Conn)
-		conn.(*rejectingConn).connection.recordClose(time.Now())
 	}
 }
 
@@ -106,8 +120,8 @@ func (s *Server) shouldRetire(c *connection, now time.Time) bool {
 		return true
 	case maxRequests > 0 && float64(c.requestCount) >= c.capFraction*float64(maxRequests):
 		return true
-	case s.connectionCount.Load() > s.getSoftConnectionLimit():
-		// Idle connections never take the last quarter, so none has to be closed under its client.
+	case s.connectionCount.Load() > int64(s.options.MaxConnections*3/4) && !s.limiter.HasSmallTenant(c.stream.Conn):
+		// Idle connections leave about a quarter, so none has to be closed under its client.
 		return true
 	case ratio > rebalanceThreshold && !s.options.DisableRebalancing:
 		// The remaining lifetime is random rather than a lower cap, which every old connection would

@@ -37,11 +37,21 @@ const serverAddress = "gateway:80"
 // startFixture starts a server. A nil respond answers every operation with value "7" and version 42.
 func startFixture(t *testing.T, options Options, respond func(*wire.Request) *wire.Response) *fixture {
 	t.Helper()
+	return startFixtureWithCosts(t, options, simnet.Costs{}, respond)
+}
+
+// startFixtureWithCosts gives the server a modelled CPU, unless costs is zero.
+func startFixtureWithCosts(t *testing.T, options Options, costs simnet.Costs, respond func(*wire.Request) *wire.Response) *fixture {
+	t.Helper()
 	if respond == nil {
 		respond = respondWith(&wire.Result{Value: []byte("7"), Version: 42})
 	}
 	network := simnet.New(1)
-	listener, err := network.Host("gateway").Listen(serverAddress)
+	var stack simnet.Stack = network.Host("gateway")
+	if costs != (simnet.Costs{}) {
+		stack = simnet.NewProcessor(stack, costs, 1)
+	}
+	listener, err := stack.Listen(serverAddress)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -53,7 +53,7 @@ func TestWaitingRequestHoldsNoHeaders(t *testing.T) {
 			for range connectionCount {
 				f.dialServer().writeText(formatHead(putLine, 1, headers...))
 			}
-			synctest.Wait()
+			time.Sleep(time.Second) // The connections are accepted in turns.
 			sizeBytes = (measureLiveHeap() - before) / connectionCount
 			time.Sleep(time.Minute)
 		})

@@ -43,8 +43,10 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
+		stream := &rejectingConn{Conn: conn}
+		l.server.waitToAccept(stream)
 		if l.server.limiter.Admit(conn) {
-			return &rejectingConn{Conn: conn}, nil
+			return stream, nil
 		}
 		l.refusalSlots <- struct{}{}
 		l.refusals.Go(func() {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/connlimit"
@@ -20,8 +21,8 @@ import (
 type rejectingConn struct {
 	net.Conn
 	// hasHandler is set from the start of a handler until the connection is idle, so that a stored value
-	// that looks like such an error is never replaced. Only the connection's goroutine uses it.
-	hasHandler bool
+	// that looks like such an error is never replaced.
+	hasHandler atomic.Bool
 	headers    connlimit.HeaderCounter
 	connection *connection
 	// headerCharge covers the headers of a later request until they are complete. It has no pool during the first,
@@ -38,7 +39,7 @@ var errHeaderMemory = errors.New("too many large request headers are in transfer
 func (c *rejectingConn) Write(data []byte) (int, error) {
 	var problem *problem
 	switch {
-	case c.hasHandler:
+	case c.hasHandler.Load():
 		writtenBytes, err := c.Conn.Write(data)
 		c.connection.writtenAt = time.Now()
 		return writtenBytes, err
@@ -66,7 +67,11 @@ func (c *rejectingConn) Write(data []byte) (int, error) {
 
 // Read answers a client that omits TLS, which net/http does only for a bare *tls.Conn.
 func (c *rejectingConn) Read(buffer []byte) (int, error) {
-	// A read of one byte is on another goroutine, and is no part of the headers.
+	// A read of one byte is on another goroutine, and is no part of the headers. With it net/http detects a disconnection,
+	// which no handler here observes. It accepts an empty result, which saves a system call and a wake-up.
+	if len(buffer) == 1 && c.hasHandler.Load() {
+		return 0, nil
+	}
 	if len(buffer) > 1 && c.headerCharge.Pool != nil {
 		if sizeBytes := c.headers.EstimateMemoryBytes() - unchargedHeaderBytes - c.headerCharge.Size(); sizeBytes > 0 && !c.headerCharge.TryAdd(sizeBytes) {
 			c.isHeaderRefused = true

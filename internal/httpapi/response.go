@@ -32,10 +32,14 @@ func (e *exchange) writeResponse(status int, contentType []string, body []byte) 
 	_, _ = e.writer.Write(body) // An error means that the client is gone.
 }
 
-func (e *exchange) writeHeader(status int, contentType []string, payloadBytes int) {
-	// A slow reader must not keep the request's bytes in memory.
+// dropRequestBody precedes the waits of a response, which must not keep the request's bytes in memory.
+func (e *exchange) dropRequestBody() {
 	e.upload.release()
 	e.call.Operations, e.operation.Value = nil, nil
+}
+
+func (e *exchange) writeHeader(status int, contentType []string, payloadBytes int) {
+	e.dropRequestBody()
 	if contentType != nil {
 		header := e.writer.Header()
 		// A cache that answered without revalidating could make a key go backwards.
@@ -50,9 +54,6 @@ func (e *exchange) writeHeader(status int, contentType []string, payloadBytes in
 
 func (e *exchange) writeProblem(problem *problem) {
 	header := e.writer.Header()
-	if problem.Status == http.StatusTooManyRequests {
-		problem.RetryAfterMs = e.recordHint(time.Duration(problem.RetryAfterMs) * time.Millisecond).Milliseconds()
-	}
 	if problem.RetryAfterMs > 0 {
 		header.Set("Retry-After", strconv.FormatInt((problem.RetryAfterMs+999)/1000, 10))
 		header.Set("Retry-After-Ms", strconv.FormatInt(problem.RetryAfterMs, 10))
@@ -63,6 +64,10 @@ func (e *exchange) writeProblem(problem *problem) {
 		header["Connection"] = connectionClose
 	}
 	e.download.release()
+	if problem.RetryAfterMs > 0 || !e.hasExecuted {
+		e.dropRequestBody()
+		e.waitToRefuse()
+	}
 	e.writeResponse(problem.Status, contentTypeProblem, append(appendProblem(nil, problem), '\n'))
 	if hasLongUnreadBody {
 		e.discardBody()

@@ -107,15 +107,11 @@ func (e *exchange) dispatch() *problem {
 	e.dropHeaders()
 	e.openTransfers()
 	e.protectWithinShare()
-	if problem := e.waitForHint(); problem != nil {
-		return problem
-	}
 	return endpoint.serve(e)
 }
 
 // dropHeaders frees the parsed headers, which no pool covers, before the request waits for its body or its execution.
 func (e *exchange) dropHeaders() {
-	e.isProxied = e.isProxied || e.hasProxyHeader()
 	e.request.Header = nil
 }
 

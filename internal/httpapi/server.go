@@ -55,7 +55,7 @@ type Options struct {
 	DisableRebalancing bool
 	// MaxConnections (default 2,048, or less with few file descriptors) is the count at which a new connection
 	// replaces the oldest without an authenticated request or beyond its tenant's share, or else gets 429. Above
-	// three quarters of it, every response closes its connection.
+	// three quarters of it, every response to a tenant with many connections closes its own.
 	MaxConnections int
 	// HeaderTimeout (default 10 s) bounds the receipt of a request's headers.
 	HeaderTimeout time.Duration
@@ -88,8 +88,11 @@ type Server struct {
 	limiter            *connlimit.Limiter
 	connectionCount    atomic.Int64
 	uploads, downloads transferSet
-	pausedCount        atomic.Int64
-	proxies            proxySet
+	// overhead is nil without overload protection.
+	overhead *quota.Scheduler
+	cpuDelay delayMeter
+	// acceptResumedAt is the end of the accept loop's latest wait for a turn. Only that loop uses it.
+	acceptResumedAt time.Time
 	// draining ends at Shutdown.
 	draining   context.Context
 	startDrain context.CancelFunc
@@ -108,11 +111,14 @@ func NewServer(executor Executor, options Options) *Server {
 	}
 	s := &Server{executor: executor, options: options, limiter: connlimit.New(options.MaxConnections)}
 	s.draining, s.startDrain = context.WithCancel(context.Background())
+	if !options.Limiter.IsDisabled() {
+		s.overhead = quota.NewScheduler(quota.Resource{GetRate: s.cpuDelay.computeOverheadRate, Burst: burstCost})
+	}
 	options.Limiter.Requests.AddEvictor(s.uploads.evictSlowConnections)
 	options.Limiter.Responses.AddEvictor(s.downloads.evictSlowConnections)
 	s.server = http.Server{
 		Handler:           http.HandlerFunc(s.serveHTTP),
-		ConnContext:       attachConnection,
+		ConnContext:       s.attachConnection,
 		ConnState:         s.trackConnection,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: options.HeaderTimeout,
@@ -148,11 +154,12 @@ func (s *Server) Close() error {
 
 func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	connection := request.Context().Value(connectionKey{}).(*connection)
-	connection.stream.hasHandler = true
+	connection.stream.hasHandler.Store(true)
 	connection.stream.headerCharge.Release()
 	e := &exchange{server: s, connection: connection, writer: writer, request: request, startedAt: time.Now()}
 	defer e.upload.release()
 	defer e.download.release()
+	s.cpuDelay.addSample(e.startedAt.Sub(connection.getReceivedAt()))
 	if s.shouldRetire(connection, e.startedAt) {
 		writer.Header()["Connection"] = connectionClose
 	}
@@ -164,8 +171,8 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	if e.tenant != nil {
 		connection.stream.headerCharge.Tenant = &e.tenant.Requests
 	}
-	if e.tenant != nil && !e.isRefused {
-		e.tenant.Refusals.RecordServed()
+	if !e.isRefused {
+		e.refundOverhead()
 	}
 }
 
@@ -176,19 +183,17 @@ type exchange struct {
 	writer     http.ResponseWriter
 	request    *http.Request
 	startedAt  time.Time
-	// resumedAt is the end of the request's pause, or zero.
-	resumedAt time.Time
-	grant     *wire.Grant
-	// token and isProxied outlast the request's headers.
-	token     string
-	isProxied bool
+	grant      *wire.Grant
+	// token outlasts the request's headers.
+	token           string
+	isAuthenticated bool
 	// tenant is set once the headers are accepted.
 	tenant *quota.Tenant
 
 	query      query
 	headers    writeHeaders
 	isBodyRead bool
-	// hasActionID means that the client has named an action, and isRefused that it has been given a hint.
+	// hasActionID means that the client has named an action, and isRefused that the response serves nothing.
 	hasActionID, isRefused bool
 	// hasExecuted is set by the first of a scan's rounds, the only one that has waited in a queue.
 	hasExecuted bool
@@ -199,14 +204,6 @@ type exchange struct {
 	call       wire.Request
 	operation  wire.Operation
 	operations [1]*wire.Operation
-}
-
-// getReceivedAt returns the start of the request's queue delay, which a pause is no part of.
-func (e *exchange) getReceivedAt() time.Time {
-	if receivedAt := e.connection.getReceivedAt(); receivedAt.After(e.resumedAt) {
-		return receivedAt
-	}
-	return e.resumedAt
 }
 
 // executeOperation validates and executes e.operation, and returns its result if that is CODE_OK.
@@ -234,18 +231,14 @@ func (e *exchange) executeCall() (*wire.Response, *problem) {
 	if failure := cmp.Or(wire.ValidateRequest(&e.call), e.grant.AuthorizeRequest(&e.call)); failure != nil {
 		return nil, newResultProblem(failure, nil)
 	}
-	if c, limiter := e.connection, e.server.limiter; c.protectedTenant == nil {
-		// Beyond its tenant's share, a connection may be evicted only while it waits for the client. The reserve
-		// keeps such requests from taking the slots that other tenants need.
-		if !limiter.Protect(c.stream.Conn, e.server.options.MaxConnections/reservedConnectionDivisor) {
-			return nil, newResultProblem(connectionShareRefusal, nil)
-		}
-		defer limiter.Unprotect(c.stream.Conn)
+	if !e.protectConnection() {
+		return nil, newResultProblem(connectionShareRefusal, nil)
 	}
+	defer e.unprotectConnection()
 	// net/http cancels its own context when the client half-closes, although it still reads. The timeout bounds the call.
 	ctx := e.grant.GetContext()
 	if !e.hasExecuted {
-		e.hasExecuted, ctx = true, wire.WithReceivedAt(ctx, e.getReceivedAt())
+		e.hasExecuted, ctx = true, wire.WithReceivedAt(ctx, e.connection.getReceivedAt())
 	}
 	if len(e.call.Operations) > 1 {
 		// A batch collects its results from several responses, while it waits for the others.

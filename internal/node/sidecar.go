@@ -120,7 +120,7 @@ func (s *Sidecar) startHTTP(config SidecarConfig) error {
 		options.AuthenticateToken = config.Passwords.AuthenticateToken
 	}
 	s.httpServer, s.httpAddress = httpapi.NewServer(s.upstream, options), address
-	s.startServing(s.httpServer.Serve, addTLS(listener, s.credentials.NewServerTLS()))
+	s.startServing(s.httpServer.Serve, addTLS(transport.AddTimestamps(listener), s.credentials.NewServerTLS()))
 	return nil
 }
 

@@ -17,16 +17,15 @@ func stepWallClock(t *testing.T, now time.Time) time.Time {
 	return stepped
 }
 
-func TestWallClockStepExtendsNoBackoffOrMark(t *testing.T) {
-	var tenant Tenant
-	now := time.Now()
-	for range 1000 {
-		tenant.Refusals.RecordRefusal(now, time.Second)
+func TestWallClockStepExtendsNoDebtOrMark(t *testing.T) {
+	l, now := New(GatewayLimits), time.Now()
+	tenant := l.GetTenant("tenant")
+	for range LookupBurst {
+		_ = l.SpendLookup(now, tenant)
 	}
-	tenant.Refusals.RecordReconnect(now)
 	tenant.MarkContended(now)
 	later := stepWallClock(t, now.Add(time.Minute))
-	if backoff, _ := tenant.Refusals.GetBackoff(later); backoff != 0 || tenant.Refusals.HasRecentReconnects(later) || tenant.IsContended(later) {
-		t.Errorf("backoff=%s, has_escapes=%t, is_contended=%t a minute later, expected none", backoff, tenant.Refusals.HasRecentReconnects(later), tenant.IsContended(later))
+	if refusal := l.SpendLookup(later, tenant); refusal != nil || tenant.IsContended(later) {
+		t.Errorf("refusal=%v, is_contended=%t a minute later, expected neither", refusal, tenant.IsContended(later))
 	}
 }

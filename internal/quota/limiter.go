@@ -74,12 +74,10 @@ func (l Limits) Validate() error {
 // A Limiter is the pools and the tenants of one server. It is safe for concurrent use.
 type Limiter struct {
 	Calls, Requests, Responses *Pool
-	// LargeReads paces the results above MaxSmallBytes.
-	LargeReads *Pacer
 
 	configuredTenants atomic.Pointer[map[string]*Tenant]
 	hashedTenants     [hashedTenantCount]atomic.Pointer[Tenant]
-	lookups           lookupQueue
+	lookups           *Scheduler
 	isDisabled        bool
 }
 
@@ -91,9 +89,7 @@ func New(limits Limits) *Limiter {
 		limits = Limits{Calls: unlimited, RequestBytes: unlimited, ResponseBytes: unlimited}
 	}
 	l := &Limiter{Calls: NewPool(limits.Calls), Requests: NewPool(limits.RequestBytes), Responses: NewPool(limits.ResponseBytes), isDisabled: isDisabled}
-	if !isDisabled {
-		l.LargeReads = &Pacer{}
-	}
+	l.lookups = NewScheduler(lookupResource)
 	l.configuredTenants.Store(&map[string]*Tenant{})
 	return l
 }

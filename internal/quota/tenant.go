@@ -46,15 +46,11 @@ type Tenant struct {
 	Calls, Requests, Responses Account
 	// Watchers counts the tenant's long polls for the gateway list.
 	Watchers Account
-	// Refusals has the tenant's HTTP refusals.
-	Refusals RefusalMeter
 
 	// quota is nil without limits.
 	quota atomic.Pointer[namedQuota]
 	// contendedUntil is from monotonic.ConvertToNanos.
 	contendedUntil atomic.Int64
-	// lookupCount is guarded by the mutex of the lookupQueue.
-	lookupCount int
 
 	mutex sync.Mutex
 	// spentCalls is the level of a leaky bucket that drains at the tenant's rate.

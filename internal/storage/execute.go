@@ -39,7 +39,7 @@ type execution struct {
 	span      *tracing.Span
 	// queueDelay is the time from the request's arrival until its start.
 	queueDelay time.Duration
-	// pacedFor is the wait for a turn of the limiter's pacer or of the listingLimiter, which is no part of queueDelay.
+	// pacedFor is the wait for a turn of Node.largeReads or Node.listings, which is no part of queueDelay.
 	pacedFor time.Duration
 	listings listingState
 	results  []*wire.Result

@@ -2,77 +2,47 @@ package storage
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-const (
-	// listingStripeCount is the number of queues that the namespaces of key listings are distributed over.
-	listingStripeCount = 64
-	// listingMeanPageCount is about how many recent pages predict the wait in such a queue.
-	listingMeanPageCount = 8
-)
+// listingMeanPageCount is about how many recent pages predict the duration of the next.
+const listingMeanPageCount = 8
 
-// A listingLimiter bounds the concurrent pages of key listings, each of which can load over 100 MB. Its semaphores are
-// FIFO. Only the holders of a stripe's slots wait for the shared ones, so one namespace cannot starve the others.
-type listingLimiter struct {
-	stripes   [listingStripeCount]listingStripe
-	shared    *semaphore.Weighted
-	slotCount int
+// A listingScheduler bounds the concurrent pages of key listings, each of which can load over 100 MB. Namespaces take turns.
+type listingScheduler struct {
+	// The costs of slots are seconds.
+	slots *quota.Scheduler
+	// meanPageTime is a moving average, in nanoseconds. A lost update is harmless.
+	meanPageTime atomic.Int64
 }
 
-type listingStripe struct {
-	slots *semaphore.Weighted
-	// pageCount is the number of pages that hold a slot or wait for one.
-	pageCount atomic.Int64
-	// meanHoldTime is a moving average of how long a page holds its slot, in nanoseconds. A lost update is harmless.
-	meanHoldTime atomic.Int64
+func newListingScheduler(slotCount int) *listingScheduler {
+	getRate := func(time.Time) float64 { return float64(slotCount) }
+	return &listingScheduler{slots: quota.NewScheduler(quota.Resource{GetRate: getRate, Burst: math.Inf(1), SlotCount: slotCount})}
 }
 
-func newListingLimiter(slotCount int) *listingLimiter {
-	limiter := &listingLimiter{shared: semaphore.NewWeighted(int64(slotCount)), slotCount: slotCount}
-	for index := range limiter.stripes {
-		limiter.stripes[index].slots = semaphore.NewWeighted(int64(slotCount))
-	}
-	return limiter
-}
-
-// runInSlot returns an error, without calling work, if no slot is free in time for an answer before the deadline of ctx.
+// runInSlot returns false, without calling readPage, if no slot is free in time for an answer before deadline.
 // It does so at once if the length of the namespace's queue shows that.
-func (l *listingLimiter) runInSlot(ctx context.Context, namespaceID uint32, work func()) error {
-	stripe := &l.stripes[namespaceID%listingStripeCount]
-	precedingRoundCount := (stripe.pageCount.Add(1) - 1) / int64(l.slotCount)
-	defer stripe.pageCount.Add(-1)
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout := time.Until(deadline)
-		acceptedWait := quota.ComputeAcceptedWait(timeout)
-		if time.Duration(precedingRoundCount*stripe.meanHoldTime.Load()) > acceptedWait {
-			return context.DeadlineExceeded
-		}
-		// Half of the remainder is for preceding pages that take longer than the mean, and half for the answer.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, (acceptedWait+timeout)/2)
-		defer cancel()
+func (l *listingScheduler) runInSlot(ctx context.Context, deadline time.Time, namespaceID uint32, readPage func()) bool {
+	timeout := time.Until(deadline)
+	isTurn, _ := l.slots.Wait(ctx, quota.Work{
+		Tenant: namespaceID, Cost: time.Duration(l.meanPageTime.Load()).Seconds(),
+		MaxPredictedWait: quota.ComputeAcceptedWait(timeout), MaxWait: quota.ComputeMaxWait(timeout),
+	})
+	if !isTurn {
+		return false
 	}
-	if err := stripe.slots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer stripe.slots.Release(1)
-	heldAt := time.Now()
-	if err := l.shared.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer l.shared.Release(1)
-	work()
-	mean := stripe.meanHoldTime.Load()
-	stripe.meanHoldTime.Store(mean + (int64(time.Since(heldAt))-mean)/listingMeanPageCount)
-	return nil
+	defer l.slots.ReleaseSlot()
+	startedAt := time.Now()
+	readPage()
+	l.meanPageTime.Add((int64(time.Since(startedAt)) - l.meanPageTime.Load()) / listingMeanPageCount)
+	return true
 }
 
 // listingState has the key listings of an execution. They are read after its other parts have finished, and never by a
@@ -96,10 +66,8 @@ func (e *execution) readListings() {
 	if len(indexes) == 0 {
 		return
 	}
-	ctx, cancel := context.WithDeadline(e.node.scope.Context(), e.deadline)
-	defer cancel()
 	queuedAt := time.Now()
-	err := e.node.listings.runInSlot(ctx, e.request.NamespaceId, func() {
+	isServed := e.node.listings.runInSlot(e.node.scope.Context(), e.deadline, e.request.NamespaceId, func() {
 		e.pacedFor, e.isOnWorker = e.pacedFor+time.Since(queuedAt), true
 		reads, table := readSet{execution: e, isTimeCommitted: e.listings.readCount > 1}, e.node.replicas.GetTable()
 		for _, index := range indexes {
@@ -110,7 +78,7 @@ func (e *execution) readListings() {
 		}
 		reads.execute()
 	})
-	if err != nil {
+	if !isServed {
 		e.pacedFor += time.Since(queuedAt)
 		e.node.metrics.refusedCalls.Add(float64(len(indexes)))
 		for _, index := range indexes {

@@ -13,43 +13,47 @@ type resultMemory struct {
 	charge quota.Charge
 	// limitBytes is what the gateway has reserved, or 0.
 	limitBytes int
-	// pacer is nil once the request has had its turn.
-	pacer  *quota.Pacer
-	delays quota.DelaySource
-	tenant *quota.Tenant
+	// largeReads is nil once the request has had its turn.
+	largeReads *quota.Scheduler
+	tenant     *quota.Tenant
 }
 
 // openResultMemory charges the results to the request's tenant and to the gateway's connection.
 func (e *execution) openResultMemory(tenant *quota.Tenant) {
-	e.memory.limitBytes, e.memory.pacer, e.memory.delays = int(e.request.ReservedResponseBytes), e.node.limiter.LargeReads, e.node.admission
+	e.memory.limitBytes = int(e.request.ReservedResponseBytes)
+	e.memory.largeReads = e.node.largeReads
 	e.memory.tenant = tenant
 	e.memory.charge = quota.Charge{
 		Pool: e.node.limiter.Responses, Tenant: &tenant.Responses, Peer: e.call.AssignTenant(&tenant.Responses), IsInProgress: e.request.ActionInProgress,
 	}
 }
 
-// waitForTurn reports whether the pacer has taken a request that the gateway has sent again for large results.
+// waitForTurn reports whether it has queued a request that the gateway has sent again for large results. The gateway has
+// accepted that request, so it starts out of turn rather than being refused late.
 func (e *execution) waitForTurn(now time.Time, tenant *quota.Tenant) bool {
-	pacer, sizeBytes := e.memory.pacer, e.memory.limitBytes-quota.MaxSmallBytes
+	sizeBytes := float64(e.memory.limitBytes - quota.MaxSmallBytes)
 	if sizeBytes <= quota.MaxSmallBytes {
 		return false
 	}
-	if e.memory.pacer = nil; pacer.TryStart(now, e.memory.delays, sizeBytes) {
+	e.memory.largeReads = nil
+	if e.node.largeReads.TryStart(now, tenant, sizeBytes) {
 		return false
 	}
-	pacer.Enqueue(e.memory.delays, &quota.PacedRead{Tenant: tenant, SizeBytes: sizeBytes, Deadline: e.deadline, Resume: func(isTurn bool) {
-		if e.pacedFor = time.Since(now); isTurn {
-			e.enqueue()
-		} else {
-			e.refuse(min(quota.ComputePacingHint(e.pacedFor), wire.MaxTimeout), "the tenant has its share of the time for large reads")
+	work := quota.Work{Tenant: tenant, Cost: sizeBytes, IsInProgress: e.request.ActionInProgress, MaxWait: quota.ComputeMaxWait(e.deadline.Sub(now))}
+	e.node.largeReads.Enqueue(work, func(isTurn bool) {
+		if !isTurn {
+			e.node.largeReads.Charge(time.Now(), tenant, sizeBytes)
 		}
-	}})
+		e.pacedFor = time.Since(now)
+		e.enqueue()
+	})
 	return true
 }
 
 // Reserve implements kv.Reserver. The refusal tells the gateway how much to reserve for a second attempt.
 func (m *resultMemory) Reserve(sizeBytes int) *wire.Result {
-	if m.fitsLimit(sizeBytes) && (sizeBytes <= quota.MaxSmallBytes || m.pacer.TryStart(time.Now(), m.delays, sizeBytes)) && m.charge.TryAdd(sizeBytes) {
+	isSmall := sizeBytes <= quota.MaxSmallBytes
+	if m.fitsLimit(sizeBytes) && (isSmall || m.largeReads.TryStart(time.Now(), m.tenant, float64(sizeBytes))) && m.charge.TryAdd(sizeBytes) {
 		return nil
 	}
 	return m.newRefusal(sizeBytes)
@@ -66,7 +70,7 @@ func (m *resultMemory) ResizeReply(previousBytes, sizeBytes int) *wire.Result {
 
 // newRefusal adds the wait of a second attempt to the hint, so that the gateway can refuse the read before its own wait.
 func (m *resultMemory) newRefusal(sizeBytes int) *wire.Result {
-	retryAfter := min(quota.RetryAfter+m.pacer.PredictWait(m.tenant), wire.MaxTimeout)
+	retryAfter := min(quota.RetryAfter+m.largeReads.PredictWait(time.Now(), m.tenant, m.charge.IsInProgress), wire.MaxTimeout)
 	refusal := wire.NewRefusal(wire.CodeOverloaded, retryAfter, "the tenant has its share of the memory for responses")
 	refusal.Detail.RequiredBytes = uint32(sizeBytes)
 	return refusal

@@ -1,6 +1,6 @@
 # A burst of large scans is refused slowly
 
-**Found by** `kvbench run overload` with ten scans of 500 rows per action. **Fixed,** except as under "What remains".
+**Found by** `kvbench run overload` with ten scans of 500 rows per action. **Fixed,** except as under "What remains". [The fair queue](../fair-queue.md) has since replaced the pacer, and lets the scanning actions complete.
 
 **How it showed.** SDK refusals took 1.6 s at p99, and calls timed out.
 
@@ -69,8 +69,8 @@ So the measured pace includes the lateness, and a read keeps 250 ms. This change
 - At the start of a flood, all gateways fill their queues before the nodes' queues show it, and part of those reads are refused late.
 - With four gateways and three live nodes, late refusals are around 1% of all, so the p99 falls on either side. In the run with a kill, nearly all came after it. That case has no test of its own.
 
-**Tests.** `sim.TestBurstOfLargeScansIsRefusedQuicklyAndEnds`, `gateway.TestLargeReadsAreRefusedAtOnceIfTheNodesQueueIsTooLong` and `ledger/pacer_wait_test.go`.
-For what remains, `sim.TestExpectedFailureFewActionsOfManyLargeScansComplete` and `test/knownissues/overload/check_large_gets.py`.
+**Tests.** `sim.TestBurstOfLargeScansIsRefusedQuicklyAndEnds`, `gateway.TestLargeReadsAreRefusedAtOnceIfTheNodesQueueIsTooLong` and `sim.TestActionsOfManyLargeScansCompleteOrAreRefusedAtTheirStart`.
+For what remains, `test/knownissues/overload/check_large_gets.py`.
 
 **Cost.** A read can wait for 7/8 of its timeout instead of half, and overdue reads can add 32 MiB/s per server to the pace. A caller that obeys the hint pauses for longer than its timeout.
 The protocol is unchanged: an earlier node reports no wait, and an earlier gateway passes the longer hint on.

@@ -1,6 +1,6 @@
 # Pauses make a burst of pooled HTTP clients time out
 
-**Found by** [the model-run overloads under the whole recovery check](../overload-recovery-runs.md#the-misses). **Open.**
+**Found by** [the model-run overloads under the whole recovery check](../overload-recovery-runs.md#the-misses). **Fixed** by [the fair queue](../fair-queue.md), which replaces the pauses.
 
 **Symptom.** In `overload-http-tenant --rate 1900`, 3 to 7% of the actions timed out against a bound of 1%, and 34% on a contended host.
 
@@ -56,4 +56,4 @@ A fix has to tell a closed loop from pooled clients while both are paused, which
 
 **Not tried.** Comparing a tenant's rate of requests before and during the pauses, and ending those that do not lower it.
 
-**Test.** `test/knownissues/overload/check_http_tenant.py`, which is expected to fail. It can pass on an idle machine, as two of the three unchanged runs at its rate met its two bounds.
+**Test.** `kvbench run overload-http-tenant`, and `httpapi.TestRefusalsAreImmediateWhileTheCPUHasRoom`.

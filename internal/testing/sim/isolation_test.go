@@ -129,6 +129,7 @@ func TestFloodSparesOtherCalls(t *testing.T) {
 		valueBytes, connectionCount int
 	}{
 		"small values":                    {noisyTenant, 100, 500},
+		"medium values":                   {noisyTenant, 100 << 10, 500},
 		"few readers of a large value":    {noisyTenant, wire.MaxValueBytes, 4},
 		"large values of the same tenant": {quietTenant, wire.MaxValueBytes, 500},
 	} {
@@ -153,29 +154,16 @@ func TestFloodSparesOtherCalls(t *testing.T) {
 
 // The flood's 500 first requests are in the gateway's queue before anything is shed.
 func TestExpectedFailureStartOfFloodDelaysOtherTenant(t *testing.T) {
-	requireFloodDelaysOtherTenant(t, 100, 0)
-}
-
-// Results of 100 KiB are below the pacer's threshold.
-func TestExpectedFailureFloodOfMediumValuesDelaysOtherTenant(t *testing.T) {
-	requireFloodDelaysOtherTenant(t, 100<<10, time.Second)
-}
-
-// requireFloodDelaysOtherTenant requires that the quiet p99 more than doubles in the second that begins startDelay after a flood.
-func requireFloodDelaysOtherTenant(t *testing.T, valueBytes int, startDelay time.Duration) {
 	if testing.Short() {
 		t.Skip("the simulation takes minutes with the race detector")
 	}
 	synctest.Test(t, func(t *testing.T) {
 		f := startIsolationFixture(t)
-		if _, err := f.quiet.Put(t.Context(), client.Key{Partition: "p", Sort: "s"}, make([]byte, valueBytes)); err != nil {
+		if _, err := f.quiet.Put(t.Context(), client.Key{Partition: "p", Sort: "s"}, make([]byte, 100)); err != nil {
 			t.Fatal(err)
 		}
 		baseline := f.runQuietActions(3 * time.Second)
 		f.startFlood(noisyTenant, 500)
-		if startDelay > 0 {
-			f.runQuietActions(startDelay)
-		}
 		if p99 := f.runQuietActions(time.Second); p99 <= 2*baseline {
 			t.Errorf("p99=%s is within twice %s, so the known issue is gone", p99, baseline)
 		}

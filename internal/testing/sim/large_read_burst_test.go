@@ -93,8 +93,7 @@ func TestBurstOfLargeScansIsRefusedQuicklyAndEnds(t *testing.T) {
 	})
 }
 
-// It shows a known issue of the README, and fails once that is gone. See journal/bugs/large-scans-refused-slowly.md.
-func TestExpectedFailureFewActionsOfManyLargeScansComplete(t *testing.T) {
+func TestActionsOfManyLargeScansCompleteOrAreRefusedAtTheirStart(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the simulation takes minutes with the race detector")
 	}
@@ -117,8 +116,8 @@ func TestExpectedFailureFewActionsOfManyLargeScansComplete(t *testing.T) {
 		}
 		callers.Wait()
 		t.Logf("%d served scans belong to completed actions, and %d to failed ones", usefulCount.Load(), wastedCount.Load())
-		if wastedCount.Load() <= usefulCount.Load()/4 {
-			t.Error("four fifths of the served scans belong to completed actions, so the known issue is gone")
+		if wastedCount.Load() >= usefulCount.Load()/4 {
+			t.Error("expected over four fifths of the served scans to belong to completed actions")
 		}
 	})
 }

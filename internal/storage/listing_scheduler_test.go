@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,20 +11,19 @@ import (
 func TestListingsOfOneNamespaceDoNotStarveAnother(t *testing.T) {
 	const slotCount, pageCount, pageDuration = 2, 100, 10 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
-		limiter, startedAt := newListingLimiter(slotCount), time.Now()
+		scheduler, startedAt := newListingScheduler(slotCount), time.Now()
 		readPage := func() { time.Sleep(pageDuration) }
+		deadline := startedAt.Add(time.Minute)
 		var flood sync.WaitGroup
 		for range pageCount {
-			flood.Go(func() { _ = limiter.runInSlot(t.Context(), 1, readPage) })
+			flood.Go(func() { scheduler.runInSlot(t.Context(), deadline, 1, readPage) })
 		}
 		synctest.Wait()
-		if err := limiter.runInSlot(t.Context(), 2, readPage); err != nil || time.Since(startedAt) != 2*pageDuration {
-			t.Errorf("namespace_id=2: error=%v after %s, expected a page after %s", err, time.Since(startedAt), 2*pageDuration)
+		if isServed := scheduler.runInSlot(t.Context(), deadline, 2, readPage); !isServed || time.Since(startedAt) != 2*pageDuration {
+			t.Errorf("namespace_id=2: is_served=%t after %s, expected a page after %s", isServed, time.Since(startedAt), 2*pageDuration)
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), pageDuration)
-		defer cancel()
-		if limiter.runInSlot(ctx, 1, func() { t.Error("a page overtook its namespace's queue") }) == nil {
-			t.Error("error=nil, expected the deadline to pass")
+		if scheduler.runInSlot(t.Context(), time.Now().Add(pageDuration), 1, func() { t.Error("a page overtook its namespace's queue") }) {
+			t.Error("is_served=true, expected the deadline to pass")
 		}
 		if flood.Wait(); time.Since(startedAt) < pageCount/slotCount*pageDuration {
 			t.Errorf("%d pages took %s, expected at most %d at a time", pageCount, time.Since(startedAt), slotCount)
@@ -36,16 +34,15 @@ func TestListingsOfOneNamespaceDoNotStarveAnother(t *testing.T) {
 func TestListingsBeyondTheDeadlineAreRefusedAtOnce(t *testing.T) {
 	const slotCount, pageCount, pageDuration, timeout = 2, 1000, 10 * time.Millisecond, time.Second
 	synctest.Test(t, func(t *testing.T) {
-		limiter := newListingLimiter(slotCount)
+		scheduler := newListingScheduler(slotCount)
 		// The first burst finds no mean, so its refusals only have to precede the deadline.
 		for _, maxRefusalDelay := range []time.Duration{timeout / 8 * 7, 0} {
-			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			var burst sync.WaitGroup
 			var servedCount, lateCount atomic.Int64
 			startedAt := time.Now()
 			for range pageCount {
 				burst.Go(func() {
-					if limiter.runInSlot(ctx, 1, func() { time.Sleep(pageDuration) }) == nil {
+					if scheduler.runInSlot(t.Context(), startedAt.Add(timeout), 1, func() { time.Sleep(pageDuration) }) {
 						servedCount.Add(1)
 					} else if time.Since(startedAt) > maxRefusalDelay {
 						lateCount.Add(1)
@@ -53,7 +50,6 @@ func TestListingsBeyondTheDeadlineAreRefusedAtOnce(t *testing.T) {
 				})
 			}
 			burst.Wait()
-			cancel()
 			if minServedCount := int64(slotCount * timeout / 2 / pageDuration); servedCount.Load() < minServedCount || lateCount.Load() > 0 {
 				t.Errorf("served_count=%d, expected at least %d; %d refusals took over %s", servedCount.Load(), minServedCount, lateCount.Load(), maxRefusalDelay)
 			}

@@ -1,0 +1,180 @@
+package httpapi
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kiwave/kvgate/internal/testing/simnet"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+const (
+	testHint    = 100 * time.Millisecond
+	testGetLine = "GET /v1/kv/n/p/s"
+	heavyHeader = "Kvgate-Tenant: heavy"
+	lightHeader = "Kvgate-Tenant: light"
+)
+
+// floodCosts make a request cost the modelled CPU 200 µs, which is far above refusalCost and keeps the tests short.
+var floodCosts = simnet.Costs{Call: 100 * time.Microsecond, Kilobyte: time.Microsecond}
+
+// startRefusing starts a server with a modelled CPU that refuses the tenant "heavy", and counts those refusals.
+func startRefusing(t *testing.T, options Options) (*fixture, *atomic.Int64) {
+	// Reads that wait for the modelled CPU outlast the server.
+	t.Cleanup(func() { time.Sleep(time.Second) })
+	refusalCount := &atomic.Int64{}
+	return startFixtureWithCosts(t, options, floodCosts, func(request *wire.Request) *wire.Response {
+		if request.Tenant != "heavy" {
+			return respondWith(&wire.Result{Value: []byte("7"), Version: 1})(request)
+		}
+		refusalCount.Add(1)
+		return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, testHint, "shed")}
+	}), refusalCount
+}
+
+// startFlood calls send in a loop on clientCount goroutines, until the test ends.
+func startFlood(t *testing.T, clientCount int, newClient func() (send func())) {
+	var clients sync.WaitGroup
+	for range clientCount {
+		clients.Go(func() {
+			for send := newClient(); t.Context().Err() == nil; {
+				send()
+			}
+		})
+	}
+	t.Cleanup(clients.Wait)
+}
+
+func (f *fixture) newTransport(maxConnections int) *http.Transport {
+	transport := &http.Transport{MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: 100, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return f.host.Dial(ctx, serverAddress)
+	}}
+	f.t.Cleanup(transport.CloseIdleConnections)
+	return transport
+}
+
+func newTenantGet(tenant string) *http.Request {
+	request, _ := http.NewRequest(http.MethodGet, "http://gateway/v1/kv/n/p/s", nil)
+	request.Header.Set(headerTenant, tenant)
+	return request
+}
+
+func sendGet(transport *http.Transport, request *http.Request) {
+	if response, err := transport.RoundTrip(request); err == nil {
+		_, _ = io.Copy(io.Discard, response.Body)
+		_ = response.Body.Close()
+	}
+}
+
+func requireDuration(t *testing.T, description string, minDuration, maxDuration time.Duration, run func()) {
+	t.Helper()
+	start := time.Now()
+	if run(); time.Since(start) < minDuration || time.Since(start) > maxDuration {
+		t.Errorf("%s took %s, expected %s to %s", description, time.Since(start), minDuration, maxDuration)
+	}
+}
+
+// requireLightTenantIsFast has the tenant "light" call for a second, on a new connection for every tenth call.
+func (f *fixture) requireLightTenantIsFast(maxMeanDuration time.Duration) {
+	f.t.Helper()
+	const callCount = 100
+	transport, total := f.newTransport(0), time.Duration(0)
+	for index := range callCount {
+		if index%10 == 0 {
+			transport.CloseIdleConnections()
+		}
+		startedAt := time.Now()
+		sendGet(transport, newTenantGet("light"))
+		total += time.Since(startedAt)
+		time.Sleep(time.Second / callCount)
+	}
+	if total/callCount > maxMeanDuration {
+		f.t.Errorf("the other tenant's calls took %s on average, expected at most %s", total/callCount, maxMeanDuration)
+	}
+}
+
+// Without the queue, each call of the other tenant would wait for the 60 ms of the flood's 300 requests.
+func TestFloodThatIgnoresHintsDelaysOnlyItself(t *testing.T) {
+	for name, configure := range map[string]func(*http.Transport, *http.Request){
+		"keep-alive":              func(*http.Transport, *http.Request) {},
+		"one connection per call": func(transport *http.Transport, _ *http.Request) { transport.DisableKeepAlives = true },
+		"short timeout":           func(_ *http.Transport, request *http.Request) { request.URL.RawQuery = "timeout=1ms" },
+		"invalid request":         func(_ *http.Transport, request *http.Request) { request.URL.RawQuery = "unknown=1" },
+		"claims to be in progress": func(_ *http.Transport, request *http.Request) {
+			request.Header.Set(headerInProgress, "true")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, _ := startRefusing(t, Options{})
+				startFlood(t, 300, func() func() {
+					transport, request := f.newTransport(0), newTenantGet("heavy")
+					configure(transport, request)
+					return func() { sendGet(transport, request) }
+				})
+				time.Sleep(time.Second)
+				f.requireLightTenantIsFast(2 * time.Millisecond)
+			})
+		})
+	}
+}
+
+// The pool's calls arrive at a fixed rate, and each reuses a connection that has just been refused.
+func TestRefusalsAreImmediateWhileTheCPUHasRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, refusalCount := startRefusing(t, Options{})
+		transport := f.newTransport(0)
+		var calls sync.WaitGroup
+		for range 1000 {
+			calls.Go(func() {
+				requireDuration(t, "a refusal", 0, 5*time.Millisecond, func() { sendGet(transport, newTenantGet("heavy")) })
+			})
+			time.Sleep(time.Millisecond)
+		}
+		if calls.Wait(); refusalCount.Load() != 1000 {
+			t.Errorf("refusal_count=%d, expected 1000", refusalCount.Load())
+		}
+	})
+}
+
+// The proxy has 4 connections, so another tenant's call waits for the refusals ahead of it, but for no hint.
+func TestSharedProxyServesItsOtherTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := startRefusing(t, Options{MaxConnectionRequests: 200})
+		proxy := &httputil.ReverseProxy{Transport: f.newTransport(4), Rewrite: func(*httputil.ProxyRequest) {}}
+		send := func(tenant string) { proxy.ServeHTTP(httptest.NewRecorder(), newTenantGet(tenant)) }
+		startFlood(t, 16, func() func() { return func() { send("heavy") } })
+		for range 3 {
+			time.Sleep(300 * time.Millisecond)
+			requireDuration(t, "another tenant's call", 0, testHint/4, func() { send("light") })
+		}
+	})
+}
+
+func TestFloodBeyondTheConnectionLimitLeavesOtherTenantsTheirConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxConnections = 64
+		f, _ := startRefusing(t, Options{MaxConnections: maxConnections})
+		light := f.dialServer()
+		requireBody(t, light.sendRequest(testGetLine, "", lightHeader), "7")
+		startFlood(t, 4*maxConnections, func() func() {
+			transport := f.newTransport(0)
+			return func() { sendGet(transport, newTenantGet("heavy")) }
+		})
+		for range 20 {
+			time.Sleep(50 * time.Millisecond)
+			requireDuration(t, "another tenant's call", 0, 10*time.Millisecond, func() {
+				requireBody(t, light.sendRequest(testGetLine, "", lightHeader), "7")
+			})
+		}
+	})
+}

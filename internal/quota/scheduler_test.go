@@ -1,0 +1,56 @@
+package quota
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestLargeReadsFollowTheDelayOfSmallRequests(t *testing.T) {
+	const sizeBytes, readCount = 1 << 20, 100
+	for delay, bytesPerSecond := range map[time.Duration]float64{100 * time.Microsecond: bytesPerDelay * 10_000, time.Second: minBytesPerSecond} {
+		synctest.Test(t, func(t *testing.T) {
+			s, startedAt := New(GatewayLimits).NewLargeReadScheduler(func(time.Time) time.Duration { return delay }), time.Now()
+			var reads sync.WaitGroup
+			for range readCount {
+				reads.Go(func() { s.Wait(t.Context(), Work{Tenant: "flood", Cost: sizeBytes, MaxWait: time.Minute}) })
+			}
+			synctest.Wait()
+			predicted := s.PredictWait(time.Now(), "flood", false)
+			reads.Wait()
+			expected := readCount * sizeBytes / bytesPerSecond
+			for _, duration := range []time.Duration{time.Since(startedAt), predicted} {
+				if ratio := duration.Seconds() / expected; ratio < 0.97 || ratio > 1.03 {
+					t.Errorf("delay=%s: took %s with prediction=%s, expected %.3fs", delay, time.Since(startedAt), predicted, expected)
+				}
+			}
+			if !s.TryStart(time.Now(), "other", sizeBytes) {
+				t.Error("another tenant had to wait for the flood's debt")
+			}
+		})
+	}
+}
+
+func TestLargeReadsThatDelayNothingDoNotWait(t *testing.T) {
+	s := New(GatewayLimits).NewLargeReadScheduler(func(time.Time) time.Duration { return 0 })
+	for index := range 100 {
+		if !s.TryStart(startTime.Add(time.Duration(index)*time.Microsecond), "tenant", 4<<20) {
+			t.Fatalf("read %d had to wait", index)
+		}
+	}
+}
+
+func TestWorkLeavesTheQueueUnchargedAfterMaxWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, startedAt := NewScheduler(Resource{Burst: 1, GetRate: func(time.Time) float64 { return 1 }}), time.Now()
+		s.Charge(startedAt, "tenant", 5)
+		isTurn, hasWaited := s.Wait(t.Context(), Work{Tenant: "tenant", Cost: 100, MaxWait: time.Second})
+		if isTurn || !hasWaited || time.Since(startedAt) != time.Second {
+			t.Errorf("is_turn=%t, has_waited=%t after %s, expected false, true and 1s", isTurn, hasWaited, time.Since(startedAt))
+		}
+		if wait := s.PredictWait(time.Now(), "tenant", false); wait.Round(time.Millisecond) != 3*time.Second {
+			t.Errorf("predicted wait=%s, expected the 3s of the remaining debt", wait)
+		}
+	})
+}
