@@ -52,3 +52,6 @@ Keys start with the hash, so there is no range to delete. Deleting through the l
 count as absent from the drop on, like expired rows, and each replica scans on its own. The expiry sweep was too slow to reuse, at 7 days per TB, and it
 skips request records and forgets its position at a restart. Tombstones alone start no compaction on an idle node, so a step that deletes keys
 turns on the reclamation that a low disk uses.
+
+On three nodes that shared 4 cores, the drop of 1 GB returned in 0.04 s. Each node's tables rose from 770 MB to at most 1,076 MB during the compactions, and were at 5 MB or less after 40 s.
+That took 45 CPU-seconds in all. A client of another namespace had no error, the same p50 within 0.4 ms, and a p99 of 5 to 22 ms against 3.
