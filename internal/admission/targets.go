@@ -58,10 +58,13 @@ func (c *Controller) computeTargetsLocked(resource Resource) targets {
 	stageCount := c.demand.getStageCount()
 	stageLimit := maxLimitRatio * minDelayLimit.Seconds() / stageCount
 	reducedLimit, holdTolerance := reduceLimit(baseLimit, stageCount), 2*tolerance
+	// A queue with less work than a window runs empty between two steps of the loop.
+	minTolerance, waitCount := significantRatio*windowLength.Seconds()/stageCount, 1.0
 	if resource <= Link && (c.config.IsClient || c.delays[Link].usual.get() > 0) {
 		// A request and its response each wait for the CPU of a client or a gateway.
-		reducedLimit = reduceLimit(baseLimit, 2*stageCount)
-		tolerance, holdTolerance = tolerance/2, min(holdTolerance, reducedLimit/significantRatio)
+		waitCount = 2
+		reducedLimit = reduceLimit(baseLimit, waitCount*stageCount)
+		tolerance, holdTolerance = tolerance/waitCount, min(holdTolerance, reducedLimit/significantRatio)
 	}
 	tolerance, holdTolerance = min(tolerance, reducedLimit/2), min(holdTolerance, reducedLimit)
 	// A client keeps the higher limit, because the application's other work delays it too.
@@ -69,10 +72,9 @@ func (c *Controller) computeTargetsLocked(resource Resource) targets {
 		baseLimit = reducedLimit
 	}
 	hold := max(usual+max(holdTolerance, stageLimit/significantRatio), excused)
-	// A queue with less work than a window runs empty between two steps of the loop.
-	protected := max(usual+max(tolerance, significantRatio*windowLength.Seconds()/stageCount), excused)
+	protected := max(usual+max(tolerance, minTolerance), excused)
 	// Half of the tolerance adds about half of the usual tail latency.
-	spared := max((usual+protected)/2, excused)
+	spared := max(usual+max(tolerance, minTolerance/waitCount)/2, excused)
 	if usual == 0 {
 		spared, protected = hold, hold
 	}

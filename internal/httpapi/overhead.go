@@ -16,8 +16,9 @@ const (
 	refusalCost    = 40
 	connectionCost = 50
 	handshakeCost  = 500
-	// byteCost applies to a request body that has been decoded in vain.
-	byteCost = 0.004
+	// These apply to a request that is refused only after it has been admitted, or after its body has been decoded.
+	executionCost = 120
+	byteCost      = 0.004
 	// A served request pays for servedCredit of its tenant's overhead, which shedding thereby controls too. So a
 	// burst of up to ten times the capacity is refused at once, however busy the CPU is.
 	servedCredit = 10 * refusalCost
@@ -80,8 +81,11 @@ func (e *exchange) waitToRefuse() {
 	}
 	defer e.unprotectConnection()
 	cost := float64(refusalCost)
-	if e.hasExecuted {
-		cost += refusalCost + byteCost*float64(max(e.request.ContentLength, 0))
+	if e.isBodyRead {
+		cost += byteCost * float64(max(e.request.ContentLength, 0))
+	}
+	if e.wasAdmitted {
+		cost += executionCost
 	}
 	if e.request.Close || e.writer.Header()["Connection"] != nil {
 		cost += e.connection.stream.getOpeningCost()
@@ -101,5 +105,8 @@ func (e *exchange) refundOverhead() {
 		c.hasBeenServed = true
 		s.overhead.Refund(unknownTenant{}, c.stream.getOpeningCost())
 	}
-	s.overhead.Refund(e.tenant, servedCredit)
+	// The transfer of a large response has used that credit.
+	if e.download.charge.Size() == 0 {
+		s.overhead.Refund(e.tenant, servedCredit)
+	}
 }

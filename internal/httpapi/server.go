@@ -197,6 +197,7 @@ type exchange struct {
 	hasActionID, isRefused bool
 	// hasExecuted is set by the first of a scan's rounds, the only one that has waited in a queue.
 	hasExecuted bool
+	wasAdmitted bool
 
 	upload, download transfer
 
@@ -247,6 +248,7 @@ func (e *exchange) executeCall() (*wire.Response, *problem) {
 		ctx = wire.WithResultReserver(ctx, results.tryAdd)
 	}
 	response := e.server.executor.Execute(ctx, &e.call)
+	e.wasAdmitted = response.Failure == nil
 	e.announceAction(response.Load)
 	return response, nil
 }
