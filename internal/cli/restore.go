@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/backup"
-	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/transport"
 )
 
@@ -54,9 +54,9 @@ func newRestoreCommand() *cobra.Command {
 					outcome = fmt.Sprintf("is loaded in the share of worker %s, and is not restored until the others finish",
 						options.Worker)
 				} else if result.Namespace != "" {
-					outcome = fmt.Sprintf("has been restored into namespace %s. The whole backup has", result.Namespace)
+					outcome = fmt.Sprintf("is restored into namespace %s. It has in all", result.Namespace)
 				}
-				return flags.printSummary(command, store, summaryJSON{*source.Summary(), result.IsComplete}, outcome)
+				return flags.printSummary(command, store, summaryJSON{*source.Summary(), result.IsComplete, result.Namespace}, outcome)
 			})
 		},
 	}
@@ -92,7 +92,7 @@ func classifyRestoreError(err error, result backup.RestoreResult) error {
 func (f *transferFlags) waitForGateways(ctx context.Context, pool *transport.Pool, cluster *backup.Cluster, revision uint64) {
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
-	if status, err := controller.FetchClusterStatus(ctx, pool, cluster.ListAddresses(), cluster.ID()); err == nil {
-		controller.WaitForRevision(ctx, pool, status.GatewayAddresses, revision)
+	if status, err := adminclient.FetchClusterStatus(ctx, pool, cluster.ListAddresses(), cluster.ID()); err == nil {
+		adminclient.WaitForRevision(ctx, pool, status.GatewayAddresses, revision)
 	}
 }

@@ -11,9 +11,13 @@ import (
 )
 
 // applyRedisWrite is applyWrite for an OpRedisWrite, which may have an envelope.
-func (b *Batch) applyRedisWrite(target partition, operation *wire.Operation) (*wire.Result, error) {
+func (b *Batch) applyRedisWrite(source namespace, operation *wire.Operation) (*wire.Result, error) {
+	target := source.locatePartition(operation.PartitionKey)
 	if wire.RuleCommitMembers.IsActive(b.state.EntryVersion) && operation.HasRedisEnvelope(wire.RedisMembersEnvelope) {
 		return b.applySharedCommit(target, operation)
+	}
+	if wire.RuleIntents.IsActive(b.state.EntryVersion) && IsIntentOperation(operation) {
+		return b.applyIntentOperation(target, source.shardKey, operation)
 	}
 	return b.applyWrite(target, operation)
 }
@@ -22,6 +26,14 @@ func (b *Batch) applyRedisWrite(target partition, operation *wire.Operation) (*w
 func validateLoggedProgram(operation *wire.Operation) error {
 	if _, inner := operation.CutRedisEnvelope(wire.RedisMembersEnvelope); inner != nil {
 		operation = inner
+	}
+	return validateRedisWrite(operation)
+}
+
+// validateRedisWrite returns an error unless a leader may propose an OpRedisWrite that it has received.
+func validateRedisWrite(operation *wire.Operation) error {
+	if IsIntentOperation(operation) {
+		return validateIntentOperation(operation)
 	}
 	return rediscmd.ValidateProgram(operation)
 }
@@ -67,9 +79,10 @@ func (b *Batch) applySharedCommit(target partition, operation *wire.Operation) (
 	return &wire.Result{Value: result.Value, Detail: detail}, nil
 }
 
-// isNewRequest reports whether applyWrite would execute operation: the shard owns it, and its request ID is valid and has no record.
+// isNewRequest reports whether applyWrite would execute operation: the shard serves it, and its request ID is valid and has no record.
 func (b *Batch) isNewRequest(target partition, operation *wire.Operation) (bool, error) {
-	if checkOwnership(b.state, target.hash) != nil || b.checkRequestTime(parseRequestID(operation.RequestId, b.state)) != nil {
+	if checkOwnership(b.state, target.hash) != nil || checkNamespace(b.state, target.namespaceID) != nil ||
+		b.checkRequestTime(parseRequestID(operation.RequestId, b.state)) != nil {
 		return false, nil
 	}
 	result, err := b.view.lookUpOutcome(target, readStep{call: &ReadCall{Shard: b.shard, Operation: operation}, state: b.state, batch: b})

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/controller"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/testing/shardkeys"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -20,9 +20,9 @@ func (c *processCluster) createDeclaredNamespace(ctx context.Context, address st
 	pool := transport.NewPool(transport.ChannelOptions{Network: transport.TCP})
 	defer pool.Close()
 	config := &wire.ClusterConfig{Namespaces: []*wire.Namespace{{Name: "default"}, {Name: "chat", ShardKey: shardkeys.NewShardKey()}}}
-	revision, err := controller.ApplyConfig(ctx, pool, []string{address}, 0, config, 0)
+	revision, err := adminclient.ApplyConfig(ctx, pool, []string{address}, 0, config, 0)
 	if err == nil {
-		controller.WaitForRevision(ctx, pool, c.Manifest().Addresses(localcluster.RoleGateway), revision)
+		adminclient.WaitForRevision(ctx, pool, c.Manifest().Addresses(localcluster.RoleGateway), revision)
 	}
 	return err
 }

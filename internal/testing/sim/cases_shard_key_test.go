@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/backup"
-	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/testing/shardkeys"
@@ -30,7 +30,7 @@ func listPartitionsOfOneShardKey() []string {
 
 func (s *scenario) applyDeclaredNamespace(limits *wire.ShardLimits) error {
 	config := &wire.ClusterConfig{Namespaces: []*wire.Namespace{{Name: "default"}, newDeclaredNamespace()}, Shards: limits}
-	_, err := controller.ApplyConfig(s.t.Context(), s.Pool, s.StorageAddresses(), 0, config, 0)
+	_, err := adminclient.ApplyConfig(s.t.Context(), s.Pool, s.StorageAddresses(), 0, config, 0)
 	return err
 }
 
