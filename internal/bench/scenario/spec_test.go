@@ -45,6 +45,10 @@ func TestBuiltinsAreValidAndRoundTrip(t *testing.T) {
 			if err := spec.Workload.LoadSource(workloadName); err != nil {
 				t.Fatal(err)
 			}
+			if spec.validateNamespace() != nil {
+				// The scenario's clients cannot use a declared workload.
+				continue
+			}
 			content, err := yaml.Marshal(spec)
 			if err != nil {
 				t.Fatal(err)
@@ -89,7 +93,7 @@ func TestInvalidFileNamesCause(t *testing.T) {
 		"rate: 1\n---\nrate: 2\n":                         "one YAML document",
 		"extends: chat\n":                                 `extends="chat" must be a built-in scenario: `,
 		"workload: {extends: steady}\n":                   `extends="steady" must be a built-in workload`,
-		"workload: chatt\n":                               "neither a built-in (chat, cold",
+		"workload: chatt\n":                               "neither a built-in (chat, chat-declared, cold",
 		"kind: stedy\n":                                   `kind="stedy" must be one of`,
 		"submission: stream\n":                            `submission="stream"`,
 		"rate: -1\n":                                      "rate=-1 must be between",
