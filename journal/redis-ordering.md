@@ -94,9 +94,10 @@ The wait must be bounded for such callers, but a bulk load of any length must co
 | **Receive ahead, and refuse only while input keeps arriving** | Chosen |
 
 The first three were rejected on paper. Once an input is 20 ms old, the session empties the socket every 20 ms into at most 16 MiB, which gives each part an arrival time. A bulk load
-has then arrived at once, or has filled that memory. A program that generates one slowly keeps arriving too. We first told it from callers by blocks that end inside a command, but Python flushes
-whole lines, and 66,000 of its 150,000 commands were refused. Now the limit applies only to a connection that has once sent a single command or a short input, as callers do.
-A generator that flushes each command, is slower than about 10 MB/s and still outruns the cluster cannot be told from callers. It must declare `KVGATE.CLIENTTIMEOUT 0`.
+has then arrived at once, or has filled that memory. A program that generates one slowly keeps arriving too. We first told it from callers by blocks that end inside a command, but a generator can flush
+whole lines. Now the limit applies only to a connection that has once sent a single command or a short input, as callers do. Python with its default buffer then loaded 150,000 commands
+through `redis-cli --pipe`, at about 50,000 a second, with no error. With `python -u`, 62,000 were refused: a generator that flushes each command, is slower than about 10 MB/s and
+still outruns the cluster cannot be told from callers. It must declare `KVGATE.CLIENTTIMEOUT 0`.
 
 The refusal covers the whole backlog, because no command may overtake a refused write. The connection then starts again with an empty queue, so the cluster stays busy.
 
@@ -137,7 +138,7 @@ share commits with each other, so the gain for one connection decided.
 
 On one connection in an open loop at four times the sequential rate, 2,700 `SET`/s for 15 s had no error and a p99 of 15 ms. With the bound on the wait alone, 60% were refused and p99 was 1.2 s.
 
-With node-redis and rate-limiter-flexible, a request of a script, a `GET` and a `SET` had a p50 of 31 ms at 500 requests/s and 54 ms at 2,000, in one run each. Before, it was 3.1 s at 500.
+With node-redis and rate-limiter-flexible, a request of a script, a `GET` and a `SET` had a p50 of 31 ms at 500 requests/s in one run, and 54 and 169 ms at 2,000 in two. Before, it was 3.1 s at 500.
 
 What went wrong on the way:
 
