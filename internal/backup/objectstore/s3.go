@@ -18,6 +18,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 const defaultEndpoint = "https://s3.amazonaws.com"
@@ -34,6 +35,10 @@ func openBucket(bucketAndPrefix, endpoint string) (Store, error) {
 	bucket, prefix, _ := strings.Cut(bucketAndPrefix, "/")
 	if bucket == "" || strings.ContainsAny(bucket, ":@") {
 		return nil, errors.New("expected s3://BUCKET/PREFIX, without a port or credentials; set the service with --s3-endpoint")
+	}
+	// Each request would fail with an error that cannot be told from a failed connection.
+	if err := s3utils.CheckValidBucketName(bucket); err != nil {
+		return nil, fmt.Errorf("bucket=%q: %w", bucket, err)
 	}
 	if prefix = strings.Trim(path.Clean("/"+prefix), "/"); prefix != "" {
 		prefix += "/"

@@ -20,6 +20,7 @@ func TestInvalidLocationsAreRejectedWithoutShowingSecrets(t *testing.T) {
 		{"bucket/monday", endpoint, "--s3-endpoint contradicts"},
 		{"s3://", endpoint, "expected s3://BUCKET"},
 		{"s3://user:hunter2@bucket", endpoint, "without a port or credentials"},
+		{"s3://my bucket/monday", endpoint, `bucket="my bucket"`},
 		{"s3://bucket", "127.0.0.1:1", "must be http://"},
 		{"s3://bucket", "http://user:hunter2@127.0.0.1:1", "without a path or credentials"},
 		{"s3://bucket", endpoint, "found no S3 credentials"},
