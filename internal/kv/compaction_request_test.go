@@ -32,8 +32,8 @@ func (f *fixture) requireErasureWithinCycle() {
 	f.t.Helper()
 	requireNoError(f.t, f.store.CompactDeletedData(context.Background(), f.timeMs+purgeCycleHours*hourMs))
 	// Close waits for the deletion of obsolete files.
-	if requireNoError(f.t, f.store.Close()); f.hasTableWith(secret) {
-		f.t.Fatalf("a table has the purged value")
+	if requireNoError(f.t, f.store.Close()); f.hasFileWith(secret) {
+		f.t.Fatalf("a file has the purged value")
 	}
 }
 

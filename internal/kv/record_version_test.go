@@ -118,14 +118,19 @@ func TestHexadecimalIDKeepsItsRecordOfEntryVersion1(t *testing.T) {
 	f.requireApplied(newIdentifiedIncrement(id), wire.CodeResultExpired, "")
 }
 
-// hasTableWith reports whether an SSTable of the store has text.
-func (f *fixture) hasTableWith(text string) bool {
+// hasTableWith reports whether an SSTable of the store has text. It suits keys, which the manifest can have too.
+func (f *fixture) hasTableWith(text string) bool { return f.searchFiles(".sst", text) }
+
+// hasFileWith reports whether any file of the store has text.
+func (f *fixture) hasFileWith(text string) bool { return f.searchFiles("", text) }
+
+func (f *fixture) searchFiles(nameSuffix, text string) bool {
 	f.t.Helper()
 	directory := f.fs.PathJoin(testDirectory, databaseDirectoryName)
 	names, err := f.fs.List(directory)
 	requireNoError(f.t, err)
 	for _, name := range names {
-		if !strings.HasSuffix(name, ".sst") {
+		if !strings.HasSuffix(name, nameSuffix) {
 			continue
 		}
 		file, err := f.fs.Open(f.fs.PathJoin(directory, name))
@@ -197,7 +202,7 @@ func TestCompactionRemovesExpiredResultsFromFiles(t *testing.T) {
 		// The other records make the expired one too small a part of its file to trigger an automatic compaction.
 		f.apply(generateOperations(2000, func(index int) *wire.Operation { return withRequestID(newPut("user", "key", ""), formatSortKey(index)) })...)
 		requireNoError(t, f.store.db.Compact(t.Context(), []byte{0}, []byte{math.MaxUint8}, false))
-		if !f.hasTableWith(secret) {
+		if !f.hasFileWith(secret) {
 			t.Fatalf("%s: no file has the value before it expires", name)
 		}
 		f.upgradeRecords().advanceTime(25 * time.Hour)
@@ -209,7 +214,7 @@ func TestCompactionRemovesExpiredResultsFromFiles(t *testing.T) {
 		}
 		// Close waits for the deletion of obsolete files.
 		requireNoError(t, restarted.store.Close())
-		if restarted.hasTableWith(secret) {
+		if restarted.hasFileWith(secret) {
 			t.Fatalf("%s: a file has the expired value", name)
 		}
 	}

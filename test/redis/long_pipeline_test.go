@@ -24,6 +24,9 @@ func TestLongPipelineOfGoRedisAppliesAtMostOnce(t *testing.T) {
 			pipeline.Incr(ctx, formatKey(index))
 		}
 		commands, _ := pipeline.Exec(ctx) // Each command has its own error.
+		if err := commands[0].Err(); err != nil {
+			t.Fatalf("the first command has error=%v, expected the start of the pipeline to apply", err)
+		}
 		reader := dialRedis(t, address)
 		for index := 0; index < commandCount; index += sampleStep {
 			value, err := reader.runCommand(t, "get", formatKey(index)).Text, commands[index].Err()

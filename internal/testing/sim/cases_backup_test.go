@@ -283,6 +283,9 @@ func TestRestoreReplacesAnEmptiedEarlierOne(t *testing.T) {
 		if err := s.restoreFrom(hookedStore{tuesday, putKey}, backup.RestoreOptions{}); !errors.Is(err, backup.ErrConflict) {
 			t.Fatalf("error=%v, expected a conflict with the put", err)
 		}
+		if err := s.restoreFrom(tuesday, backup.RestoreOptions{}); !errors.Is(err, backup.ErrConflict) {
+			t.Fatalf("error=%v, expected a refusal of the client's row", err)
+		}
 		s.requireNoError(s.kv.Delete(t.Context(), key))
 		s.requireNoError(s.restoreFrom(tuesday, backup.RestoreOptions{}))
 		s.verifyValues()
