@@ -116,3 +116,18 @@ func TestScriptRunsWithinClientTimeoutFarBelowTimeout(t *testing.T) {
 	c := newFixture(t, Options{Timeout: time.Minute, ClientTimeout: 10 * time.Second}).dial()
 	c.exchange(incrementScript+"k", ":1")
 }
+
+// The three round trips of a prepared batch share the pipeline's deadline.
+func TestPreparedBatchEndsBeforeClientTimeout(t *testing.T) {
+	const commandCount, clientTimeout = 100, time.Second
+	synctest.Test(t, func(t *testing.T) {
+		server := NewServer(&delayingExecutor{delay: 450 * time.Millisecond}, Options{ClientTimeout: clientTimeout})
+		defer server.Close()
+		c, startedAt := connectThroughPipe(t, server), time.Now()
+		c.send(strings.ReplaceAll(formatIncrements(commandCount), "KVGATE.ONCE id ", ""))
+		c.expectLines(make([]string, commandCount)...)
+		if elapsed := time.Since(startedAt); elapsed >= clientTimeout {
+			t.Errorf("the replies took %s, expected less than client_timeout=%s", elapsed, clientTimeout)
+		}
+	})
+}
