@@ -48,9 +48,9 @@ func (s *Spec) applyClientSettings(settings *ClientSettings) {
 	s.Burst.RedisNamesActions = settings.RedisNamesActions
 }
 
-// applySourceSettings returns a copy of s for the added traffic.
-func (s Spec) applySourceSettings() *Spec {
-	s.Burst = new(*s.Burst)
+// applySourceSettings returns a copy of s for the added traffic of burst. A soak has such traffic without s.Burst.
+func (s Spec) applySourceSettings(burst BurstSpec) *Spec {
+	s.Burst = &burst
 	source := &s.Burst.Source
 	s.MaxOutstandingActions = cmp.Or(source.MaxOutstandingActions, s.MaxOutstandingActions)
 	s.ActionTimeout = cmp.Or(source.ActionTimeout, s.ActionTimeout)
