@@ -20,7 +20,7 @@ func newBenchmarkFixture(b *testing.B, cacheBytes int64) *fixture {
 	store, err := Open(b.TempDir(), Options{CacheBytes: cacheBytes})
 	requireNoError(b, err)
 	b.Cleanup(func() { requireNoError(b, store.Close()) })
-	return fixture{t: b, store: store, timeMs: startTimeMs}.withShard(1, 1, math.MaxUint64)
+	return fixture{t: b, store: store, timeMs: startTimeMs, namespace: testNamespace}.withShard(1, 1, math.MaxUint64)
 }
 
 // generateText returns a value that compresses about as well as text.

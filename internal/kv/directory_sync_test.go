@@ -31,7 +31,7 @@ func TestFailedDirectorySyncFailsFlush(t *testing.T) {
 		}
 		return nil
 	}))
-	f := fixture{t: t, store: openStore(t, Options{FS: faultyFS}), timeMs: startTimeMs}.withShard(1, 1, math.MaxUint64)
+	f := fixture{t: t, store: openStore(t, Options{FS: faultyFS}), timeMs: startTimeMs, namespace: testNamespace}.withShard(1, 1, math.MaxUint64)
 	f.apply(newPut("user", "key", "value"))
 	isFailing.Store(true)
 	err := f.store.Flush()

@@ -26,7 +26,7 @@ func TestFailedManifestWriteKeepsItsCauseAndTheFlushedRows(t *testing.T) {
 		}))})
 		requireNoError(t, err)
 		t.Cleanup(func() { _ = store.Close() }) // A failed store returns its failure.
-		f := fixture{t: t, fs: memory, store: store, timeMs: startTimeMs}.withShard(1, 1, ^uint64(0))
+		f := fixture{t: t, fs: memory, store: store, timeMs: startTimeMs, namespace: testNamespace}.withShard(1, 1, ^uint64(0))
 		f.apply(newPut("user", "flushed", "value"))
 		requireNoError(t, store.Flush())
 

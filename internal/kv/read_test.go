@@ -123,7 +123,7 @@ func TestScanBoundsWorkOverDeadRows(t *testing.T) {
 // hide tombstones from a scan, and change its page count.
 func newUnflushedFixture(t *testing.T) *fixture {
 	store := openStore(t, Options{FS: vfs.NewMem(), CacheBytes: 256 << 20})
-	return fixture{t: t, store: store, timeMs: startTimeMs}.withShard(1, 1, math.MaxUint64)
+	return fixture{t: t, store: store, timeMs: startTimeMs, namespace: testNamespace}.withShard(1, 1, math.MaxUint64)
 }
 
 // newTombstoneFixture returns a partition of three scan budgets of point tombstones, all in memtables.

@@ -109,7 +109,7 @@ func newFaultyFixture(t *testing.T, pathPart string, cause error, isFailing *ato
 		return nil
 	}))
 	store := openStore(t, Options{FS: faultyFS, OnFailure: func(err error) { failures <- err }})
-	return fixture{t: t, fs: fs, store: store, timeMs: startTimeMs}.withShard(1, 1, math.MaxUint64), failures
+	return fixture{t: t, fs: fs, store: store, timeMs: startTimeMs, namespace: testNamespace}.withShard(1, 1, math.MaxUint64), failures
 }
 
 func TestFailedSyncStopsStore(t *testing.T) {

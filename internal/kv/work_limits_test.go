@@ -32,7 +32,8 @@ func skipIfShort(t *testing.T) {
 // newLargeRowFixture returns a shard with a large string, hash, list and request record. Its block cache holds them all.
 func newLargeRowFixture(t *testing.T, entryVersion uint32) *fixture {
 	fs := vfs.NewMem()
-	f := (&fixture{t: t, fs: fs, store: openStore(t, Options{FS: fs, CacheBytes: 1 << 30}), timeMs: startTimeMs}).withShard(1, 1, math.MaxUint64)
+	store := openStore(t, Options{FS: fs, CacheBytes: 1 << 30})
+	f := (&fixture{t: t, fs: fs, store: store, timeMs: startTimeMs, namespace: testNamespace}).withShard(1, 1, math.MaxUint64)
 	_, err := f.commitCommand(&wire.Command{EntryVersion: entryVersion, TimeMs: f.timeMs})
 	requireNoError(t, err)
 	for _, command := range []string{"set string " + largeValue, "hset hash f0 " + largeValue, "rpush list " + largeValue, "rpush " + longKey + " a"} {
