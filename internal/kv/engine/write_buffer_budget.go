@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -22,6 +24,7 @@ type writeBuffers struct {
 	lists                      sync.Pool
 	pages                      pagePool
 	drainMemory                spareSet[drainMemory]
+	earlyDrainBudget           *rate.Limiter
 
 	mutex sync.Mutex
 	// queue has an element for each list that a buffer holds, the oldest first.
@@ -36,6 +39,7 @@ type queuedList struct {
 
 func newWriteBuffers(options Options) *writeBuffers {
 	s := &writeBuffers{budgetBytes: options.getWriteBufferBytes(), maxAgeBytes: options.getMemTableBytes() / 2}
+	s.earlyDrainBudget = newEarlyDrainBudget(options.CPUCount)
 	s.pages.pageBytes = s.getFullListBytes() / pagesPerFullList
 	return s
 }

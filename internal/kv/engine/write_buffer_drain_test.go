@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,20 +37,29 @@ func TestWriteStaysVisibleDuringItsDrain(t *testing.T) {
 	})
 }
 
-func TestBufferIsDrainedOnceItHoldsASliceOfWork(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		e, err := Open("db", Options{FS: vfs.NewMem()})
-		requireNoError(t, err)
-		defer func() { requireNoError(t, e.Close()) }()
-		const writesPerSlice, sliceCount = uint64(background.SliceTime / drainTimePerWrite), 4
-		buffer := e.NewWriteBuffer()
-		for index := range sliceCount * writesPerSlice {
-			key := binary.BigEndian.AppendUint64(nil, index)
-			requireNoError(t, buffer.Commit(func(list *WriteList) { list.AddWrite(index, key, nil, key) }, func(*pebble.Batch) error { return nil }))
-			synctest.Wait()
-		}
-		if drainCount := buffer.CountDrains(); drainCount != sliceCount {
-			t.Errorf("drain_count=%d, expected %d", drainCount, sliceCount)
-		}
-	})
+func TestBufferIsDrainedEarlyOnlyAtALowWriteRate(t *testing.T) {
+	const writesPerSlice, sliceCount = uint64(background.SliceTime / drainTimePerWrite), 400
+	// At this interval between two writes, the drains take exactly their share of one CPU.
+	const limitInterval = time.Duration(float64(drainTimePerWrite) / earlyDrainCPUShare)
+	countDrains := func(writeInterval time.Duration) (drainCount uint64) {
+		synctest.Test(t, func(t *testing.T) {
+			e, err := Open("db", Options{FS: vfs.NewMem(), CPUCount: 1})
+			requireNoError(t, err)
+			defer func() { requireNoError(t, e.Close()) }()
+			buffer := e.NewWriteBuffer()
+			for index := range sliceCount * writesPerSlice {
+				key := binary.BigEndian.AppendUint64(nil, index)
+				requireNoError(t, buffer.Commit(func(list *WriteList) { list.AddWrite(index, key, nil, key) }, func(*pebble.Batch) error { return nil }))
+				time.Sleep(writeInterval)
+			}
+			drainCount = buffer.CountDrains()
+		})
+		return drainCount
+	}
+	if drainCount := countDrains(2 * limitInterval); drainCount < sliceCount {
+		t.Errorf("drain_count=%d at half the limit's write rate, expected at least %d", drainCount, sliceCount)
+	}
+	if drainCount := countDrains(limitInterval / 2); drainCount > sliceCount/4 {
+		t.Errorf("drain_count=%d at twice the limit's write rate, expected at most %d", drainCount, sliceCount/4)
+	}
 }

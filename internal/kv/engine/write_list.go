@@ -5,19 +5,10 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"time"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/kiwave/kvgate/internal/background"
-)
-
-// A drain takes about this long for each write and for each KiB (journal/background-work.md).
-const (
-	drainTimePerWrite = time.Microsecond
-	drainTimePerKiB   = 500 * time.Nanosecond
 )
 
 // A WriteList holds sets and deletions in the order of their commits. Each key belongs to a group, which is
@@ -53,11 +44,6 @@ func (l *WriteList) mayHaveGroup(group uint64) bool {
 	}
 	word, mask := l.locateGroup(group)
 	return *word&mask == mask
-}
-
-// fillsSlice reports whether draining the list would take a whole slice of background work.
-func (l *WriteList) fillsSlice() bool {
-	return l != nil && time.Duration(len(l.writes))*drainTimePerWrite+time.Duration(l.sizeBytes>>10)*drainTimePerKiB >= background.SliceTime
 }
 
 // AddWrite sets key to header followed by body, or deletes it if both are empty.

@@ -1,0 +1,53 @@
+package engine
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kiwave/kvgate/internal/background"
+)
+
+// A buffer is drained early, when that takes one slice of background work, so that neither a read nor another thread
+// waits for a full list. That costs up to twice the CPU time per write, so early drains get only a small share of the
+// CPUs. Above that write rate the lists grow until they are full (journal/background-work.md).
+const (
+	earlyDrainCPUShare = 1.0 / 32
+	// maxEarlyDrainBurst lets all followers apply at one tick.
+	maxEarlyDrainBurst = 10 * time.Millisecond
+	drainTimePerWrite  = time.Microsecond
+	drainTimePerKiB    = 500 * time.Nanosecond
+)
+
+// newEarlyDrainBudget returns a limiter whose tokens are nanoseconds.
+func newEarlyDrainBudget(cpuCount int) *rate.Limiter {
+	return rate.NewLimiter(rate.Limit(earlyDrainCPUShare*float64(cpuCount)*float64(time.Second)), int(maxEarlyDrainBurst))
+}
+
+func (l *WriteList) estimateDrainTime() time.Duration {
+	if l == nil {
+		return 0
+	}
+	return time.Duration(len(l.writes))*drainTimePerWrite + time.Duration(l.sizeBytes>>10)*drainTimePerKiB
+}
+
+// queueEarlyDrain follows a commit. It lets the budget go into debt, or only short lists would ever fit in it.
+func (b *WriteBuffer) queueEarlyDrain(drainTime time.Duration) {
+	budget := b.engine.buffers.earlyDrainBudget
+	if drainTime >= background.SliceTime && !b.isQueued.Load() && budget.Tokens() > 0 {
+		budget.ReserveN(time.Now(), int(min(drainTime, maxEarlyDrainBurst)))
+		b.isQueued.Store(true)
+		b.engine.queue.Add(b.drainEarly)
+	}
+}
+
+// drainEarly does nothing if a read has drained the buffer since it was queued.
+func (b *WriteBuffer) drainEarly(*background.Slice) {
+	b.mutex.Lock()
+	drainTime := b.active.estimateDrainTime()
+	b.mutex.Unlock()
+	if drainTime >= background.SliceTime {
+		_ = b.Drain() // A drain fails only with the engine, which later calls report.
+	}
+	b.isQueued.Store(false)
+}
