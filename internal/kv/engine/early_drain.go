@@ -31,11 +31,19 @@ func (l *WriteList) estimateDrainTime() time.Duration {
 	return time.Duration(len(l.writes))*drainTimePerWrite + time.Duration(l.sizeBytes>>10)*drainTimePerKiB
 }
 
-// queueEarlyDrain follows a commit. It lets the budget go into debt, or only short lists would ever fit in it.
+// chargeDrain also takes the drains of full lists, so that early drains stop altogether at a high write rate. The budget
+// may go into a bounded debt, or only short lists would ever fit in it.
+func (s *writeBuffers) chargeDrain(drainTime time.Duration) {
+	if s.earlyDrainBudget.Tokens() > -float64(maxEarlyDrainBurst) {
+		s.earlyDrainBudget.ReserveN(time.Now(), int(min(drainTime, maxEarlyDrainBurst)))
+	}
+}
+
+// queueEarlyDrain follows a commit.
 func (b *WriteBuffer) queueEarlyDrain(drainTime time.Duration) {
-	budget := b.engine.buffers.earlyDrainBudget
-	if drainTime >= background.SliceTime && !b.isQueued.Load() && budget.Tokens() > 0 {
-		budget.ReserveN(time.Now(), int(min(drainTime, maxEarlyDrainBurst)))
+	all := b.engine.buffers
+	if drainTime >= background.SliceTime && !b.isQueued.Load() && all.earlyDrainBudget.Tokens() > 0 {
+		all.chargeDrain(drainTime)
 		b.isQueued.Store(true)
 		b.engine.queue.Add(b.drainEarly)
 	}
