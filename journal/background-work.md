@@ -22,7 +22,7 @@ Six runs of 45 s, with 4.5, 0.4, 0.4, 0.4, 0.4 and 0.8 s of steal time. The figu
 | Switch | p50 | p99 | Storage CPU | Verdict |
 | --- | ---: | ---: | ---: | --- |
 | Follower applies in slices, on one queue | -6.8 | -8.3 | +2.5 | Kept |
-| Drains at one slice of work, on that queue | -0.3 | -0.7 | -0.1 | Kept: it bounds what a read waits for |
+| Drains at one slice of work, on that queue | -0.3 | -0.7 | -0.1 | Kept, but this row is no evidence: a list takes 1.4 s to fill, which is longer than a phase |
 | Flushes and compactions yield once per slice instead of once per block | +1.0 | -1.4 | -1.3 | Kept, as the same rule |
 | Yielding until the CPU is idle, for up to 2 ms, instead of once | -0.8 | +0.5 | -0.5 | Removed. Two such threads yield to each other |
 | The leader applies on the event loop | -0.3 | -1.3 | +0.3 | No gain |
@@ -37,11 +37,38 @@ Six runs of 45 s, with 4.5, 0.4, 0.4, 0.4, 0.4 and 0.8 s of steal time. The figu
 
 A slice of applying takes 0.28 ms at the median and 1.1 ms at p99, including its waits for a CPU. A drain takes 0.27 ms at the median.
 
+## Small drains at saturation
+
+The guess was that the queue would fall behind on a saturated node, so that lists would grow by themselves. It does not, because a yielding thread still gets a fair share.
+The whole cluster ran saturated on 4 vCPUs, once for 16 s per cell. The figures are shares of the storage nodes' CPU samples, which repeat far better than throughput on a busy machine.
+
+| Variant | `flat`: drains | Writes per drain | `chat`: drains | Uncached reads, with their drains |
+| --- | ---: | ---: | ---: | ---: |
+| Only full lists, two runs | 7.3%, 6.8% | 5,400, 5,600 | 4.8%, 5.7% | 7.1%, 9.5% |
+| Always at one slice | 14.9% | 320 | 6.3% | 3.0% |
+| Early drains limited to 1/32 of the CPUs | 9.0% | 1,600 | 7.7% | 4.3% |
+| That budget also pays for full lists (kept) | 8.0% | 4,500 | 7.3% | 4.3% |
+
+On `chat` the reads drained the leaders' buffers anyway, so early drains mostly move that work out of the requests.
+
+## The log
+
+A C program appended 6,000 bytes and synced, 2,000 times per variant, in alternating blocks on a busy machine. The figures are µs, from two runs.
+
+| File | Mean | p50 | p99 | CPU |
+| --- | --- | --- | --- | --- |
+| Inline zero fill, as in the log | 281, 249 | 211, 209 | 1,321, 926 | 73, 67 |
+| Written in advance, in parts of 256 KiB | 252, 248 | 213, 214 | 1,060, 545 | 67, 65 |
+| The same, in parts of 16 KiB | 229, 228 | 206, 205 | 499, 510 | 64, 62 |
+| The same, with `O_DIRECT` and `O_DSYNC` | 231, 229 | 201, 197 | 683, 455 | 57, 54 |
+
+Preallocating whole segments was not built. It would save 20 to 50 µs per sync, or about 0.1 ms per action, and only until the log first reaches 1 GiB. From then on every segment is a recycled one, which is the same thing.
+
 ## Design
 
 **One rule.** `background.SliceTime` bounds each unit. Applies, scans and table writes check the clock. A drain is atomic, so it is queued when its estimated time reaches a slice: 1 µs per write and 0.5 µs per KiB.
 
-**Work that falls behind stops yielding.** The earlier limits remain as that fallback: 256 KiB of deferred entries, a full write buffer, and the pacer's budget. A saturated node therefore gets its large batches back.
+**Work that falls behind stops yielding.** The earlier limits remain as that fallback: 256 KiB of deferred entries, a full write buffer, and the pacer's budget.
 Scans have no such limit, so a slice's yields may take at most three times its length on average. Beside CPU-bound threads, one yield can cost several milliseconds.
 
 **A read does not drain only its partition.** A flush could then persist rows that are newer than the shard's applied index, and the replay would repeat an increment. Keeping the buffer small bounds the read's wait instead.
