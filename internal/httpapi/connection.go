@@ -62,7 +62,7 @@ func (s *Server) attachConnection(ctx context.Context, conn net.Conn) context.Co
 	}
 	now := time.Now()
 	stream.connection = &connection{
-		Conn: conn, stream: stream, openedAt: now, lastRequestAt: now, writtenAt: s.acceptResumedAt, capFraction: 1 - rand.Float64()/2,
+		Conn: conn, stream: stream, openedAt: now, lastRequestAt: now, writtenAt: *s.acceptResumedAt.Load(), capFraction: 1 - rand.Float64()/2,
 	}
 	return context.WithValue(ctx, connectionKey{}, stream.connection)
 }
@@ -116,6 +116,9 @@ func (s *Server) shouldRetire(c *connection, now time.Time) bool {
 		ratio = fleet.ConcurrencyRatio(now)
 	}
 	switch {
+	case s.isAcceptDelayed(now) && s.limiter.HasSmallTenant(c.stream.Conn):
+		// Its next connection would wait behind another tenant's.
+		return false
 	case maxAge > 0 && float64(now.Sub(c.openedAt)) >= c.capFraction*float64(maxAge):
 		return true
 	case maxRequests > 0 && float64(c.requestCount) >= c.capFraction*float64(maxRequests):

@@ -16,6 +16,8 @@ const (
 	refusalCost    = 40
 	connectionCost = 50
 	handshakeCost  = 500
+	// abandonedCost is what a connection costs besides its opening if its client times out.
+	abandonedCost = 150
 	// These apply to a request that is refused only after it has been admitted, or after its body has been decoded.
 	executionCost = 120
 	byteCost      = 0.004
@@ -24,7 +26,7 @@ const (
 	servedCredit = 10 * refusalCost
 	// windowCost of overhead passes in the time that one request waits for the CPU, so a request finds about that much ahead of it.
 	windowCost = 50
-	burstCost  = 2000
+	burstCost  = 8000
 	// maxDelaySample sets the lowest rate, which is that of a server that is busy for other reasons.
 	maxDelaySample   = 8 * time.Millisecond
 	delaySampleCount = 16
@@ -44,21 +46,24 @@ func (m *delayMeter) computeOverheadRate(time.Time) float64 {
 	return windowCost / max(time.Duration(m.meanNanos.Load()), time.Microsecond).Seconds()
 }
 
-// waitForTurn reports whether the work had to wait. After work.MaxWait it goes on out of turn.
-func (s *Server) waitForTurn(work quota.Work) bool {
-	isTurn, hasWaited := s.overhead.Wait(s.draining, work)
-	// The bound keeps the debt of a flood from outlasting it.
-	if !isTurn && s.overhead.PredictWait(time.Now(), work.Tenant, true) < quota.RetryAfter {
-		s.overhead.Charge(time.Now(), work.Tenant, work.Cost)
+// chargeOutOfTurn bounds the debt, so that it does not outlast a flood.
+func (s *Server) chargeOutOfTurn(tenant any, cost float64) {
+	if now := time.Now(); s.overhead.PredictWait(now, tenant, true) < quota.RetryAfter {
+		s.overhead.Charge(now, tenant, cost)
 	}
-	return hasWaited
 }
 
 // waitToAccept precedes the first read of stream. Later connections wait in the kernel meanwhile.
 func (s *Server) waitToAccept(stream *rejectingConn) {
-	if s.waitForTurn(quota.Work{Tenant: unknownTenant{}, Cost: stream.getOpeningCost(), MaxWait: quota.MaxAcceptedWait}) {
-		s.acceptResumedAt = time.Now()
+	work := quota.Work{Tenant: unknownTenant{}, Cost: stream.getOpeningCost(), MaxWait: quota.MaxAcceptedWait}
+	if _, hasWaited := s.overhead.Wait(s.draining, work); hasWaited {
+		s.acceptResumedAt.Store(new(time.Now()))
 	}
+}
+
+// isAcceptDelayed reports whether a client that reconnected now would probably wait to be accepted.
+func (s *Server) isAcceptDelayed(now time.Time) bool {
+	return now.Sub(*s.acceptResumedAt.Load()) < quota.MaxAcceptedWait
 }
 
 func (c *rejectingConn) getOpeningCost() float64 {
@@ -92,7 +97,14 @@ func (e *exchange) waitToRefuse() {
 	}
 	// A short timeout must not be a way around the queue.
 	maxWait := max(e.call.Timeout()-time.Since(e.startedAt), quota.MaxAcceptedWait)
-	if e.server.waitForTurn(quota.Work{Tenant: e.tenant, Cost: cost, MaxWait: maxWait}) {
+	s := e.server
+	isTurn, hasWaited := s.overhead.Wait(s.draining, quota.Work{Tenant: e.tenant, Cost: cost, MaxWait: maxWait})
+	if !isTurn {
+		// The client has probably given up and reconnected. Only a lower rate of accepts can slow it further.
+		s.chargeOutOfTurn(e.tenant, cost)
+		s.chargeOutOfTurn(unknownTenant{}, abandonedCost)
+	}
+	if hasWaited {
 		// A waiting connection adds no concurrency, so the wait must not count toward its rebalancing.
 		e.connection.lastRequestAt = time.Now()
 	}

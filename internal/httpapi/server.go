@@ -91,8 +91,8 @@ type Server struct {
 	// overhead is nil without overload protection.
 	overhead *quota.Scheduler
 	cpuDelay delayMeter
-	// acceptResumedAt is the end of the accept loop's latest wait for a turn. Only that loop uses it.
-	acceptResumedAt time.Time
+	// acceptResumedAt is the end of the accept loop's latest wait for a turn.
+	acceptResumedAt atomic.Pointer[time.Time]
 	// draining ends at Shutdown.
 	draining   context.Context
 	startDrain context.CancelFunc
@@ -111,6 +111,7 @@ func NewServer(executor Executor, options Options) *Server {
 	}
 	s := &Server{executor: executor, options: options, limiter: connlimit.New(options.MaxConnections)}
 	s.draining, s.startDrain = context.WithCancel(context.Background())
+	s.acceptResumedAt.Store(&time.Time{})
 	if !options.Limiter.IsDisabled() {
 		s.overhead = quota.NewScheduler(quota.Resource{GetRate: s.cpuDelay.computeOverheadRate, Burst: burstCost})
 	}

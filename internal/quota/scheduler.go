@@ -2,6 +2,7 @@ package quota
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -40,6 +41,9 @@ type Scheduler struct {
 	queue         fairqueue.Queue
 	usedSlotCount int
 	isTimerSet    bool
+	// slowestRate is the lowest recent rate. It grows by at most the factor e in MaxAcceptedWait.
+	slowestRate float64
+	advancedAt  time.Time
 }
 
 // Work is a request for a turn. Tenant is any comparable value.
@@ -60,13 +64,14 @@ type waiter struct {
 
 // NewScheduler returns a scheduler whose tenants have no debt.
 func NewScheduler(resource Resource) *Scheduler {
-	return &Scheduler{resource: resource, queue: fairqueue.Queue{Burst: resource.Burst}}
+	return &Scheduler{resource: resource, queue: fairqueue.Queue{Burst: resource.Burst}, slowestRate: math.Inf(1)}
 }
 
-func (s *Scheduler) advanceLocked(now time.Time) (ratePerSecond float64) {
-	ratePerSecond = s.resource.GetRate(now)
+func (s *Scheduler) advanceLocked(now time.Time) {
+	ratePerSecond := s.resource.GetRate(now)
 	s.queue.Advance(now, ratePerSecond)
-	return ratePerSecond
+	growth := math.Exp(float64(max(now.Sub(s.advancedAt), 0)) / float64(MaxAcceptedWait))
+	s.slowestRate, s.advancedAt = min(ratePerSecond, s.slowestRate*growth), now
 }
 
 func (s *Scheduler) hasFreeSlotLocked() bool {
@@ -113,18 +118,19 @@ func (s *Scheduler) Refund(tenant any, cost float64) {
 	s.queue.Refund(tenant, cost)
 }
 
-// PredictWait returns how long further work of tenant would wait at the present rate.
+// PredictWait returns how long further work of tenant would wait at the lowest recent rate.
 func (s *Scheduler) PredictWait(now time.Time, tenant any, isInProgress bool) time.Duration {
 	if s == nil {
 		return 0
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.predictWaitLocked(s.advanceLocked(now), tenant, isInProgress)
+	s.advanceLocked(now)
+	return s.predictWaitLocked(tenant, isInProgress)
 }
 
-func (s *Scheduler) predictWaitLocked(ratePerSecond float64, tenant any, isInProgress bool) time.Duration {
-	return time.Duration(s.queue.PredictCost(tenant, isInProgress) / ratePerSecond * float64(time.Second))
+func (s *Scheduler) predictWaitLocked(tenant any, isInProgress bool) time.Duration {
+	return time.Duration(s.queue.PredictCost(tenant, isInProgress) / s.slowestRate * float64(time.Second))
 }
 
 // Enqueue adds work for which TryStart has failed. It calls resume once, on another goroutine, and resume must
@@ -158,9 +164,9 @@ func (s *Scheduler) Wait(ctx context.Context, work Work) (isTurn, hasWaited bool
 		return true, false
 	}
 	s.mutex.Lock()
-	ratePerSecond := s.advanceLocked(time.Now())
+	s.advanceLocked(time.Now())
 	isTurn = s.tryStartLocked(work.Tenant, work.Cost)
-	if isTurn || work.MaxPredictedWait != 0 && s.predictWaitLocked(ratePerSecond, work.Tenant, work.IsInProgress) > work.MaxPredictedWait {
+	if isTurn || work.MaxPredictedWait != 0 && s.predictWaitLocked(work.Tenant, work.IsInProgress) > work.MaxPredictedWait {
 		s.mutex.Unlock()
 		return isTurn, false
 	}

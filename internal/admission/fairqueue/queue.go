@@ -56,8 +56,8 @@ type flow struct {
 	// debt is negative while waiting entries have been paid for in advance.
 	debt            float64
 	inProgress, new class
-	// newShare is a moving average of the fraction of the turns that go to entries of new actions.
-	newShare float64
+	// turnCount is a decaying count of the flow's turns, and newTurnCount of those that went to new actions.
+	turnCount, newTurnCount float64
 }
 
 // class is a part of a flow's entries.
@@ -114,7 +114,7 @@ func (q *Queue) openFlow(tenant any) *flow {
 		if q.flowByTenant == nil {
 			q.flowByTenant = map[any]*flow{}
 		}
-		current = &flow{tenant: tenant, newShare: 1}
+		current = &flow{tenant: tenant, turnCount: 1, newTurnCount: 1}
 		q.flowByTenant[tenant] = current
 		q.flows = append(q.flows, current)
 	}
@@ -183,11 +183,12 @@ func (q *Queue) Pop() *Entry {
 		if !current.isWaiting() || current.debt >= q.getAllowance() {
 			continue
 		}
-		current.newShare -= current.newShare / shareTurnCount
+		current.turnCount += 1 - current.turnCount/shareTurnCount
+		current.newTurnCount -= current.newTurnCount / shareTurnCount
 		element := current.inProgress.waiting.Front()
 		if element == nil {
 			element = current.new.waiting.Front()
-			current.newShare += 1.0 / shareTurnCount
+			current.newTurnCount++
 		}
 		entry := element.Value.(*Entry)
 		q.Remove(entry)
@@ -209,7 +210,7 @@ func (q *Queue) PredictCost(tenant any, isInProgress bool) (totalCost float64) {
 	precedingCost := max(own.debt-q.getAllowance(), 0) + own.inProgress.waitingCost
 	if !isInProgress {
 		// The actions that start meanwhile will add entries that overtake it.
-		precedingCost += own.new.waitingCost / max(own.newShare, 1.0/shareTurnCount)
+		precedingCost += own.new.waitingCost * own.turnCount / max(own.newTurnCount, 1)
 	}
 	for _, current := range q.flows {
 		totalCost += min(current.getBacklog(), precedingCost)
