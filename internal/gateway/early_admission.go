@@ -26,6 +26,11 @@ func (g *Gateway) CheckEarlyAdmission(receivedAt time.Time, header *wire.Request
 	return refusal
 }
 
+// GetQueueDelay returns how long requests have recently waited for the CPU.
+func (g *Gateway) GetQueueDelay(now time.Time) time.Duration {
+	return g.admission.GetDelay(now, admission.Queue)
+}
+
 func (g *Gateway) findEarlyRefusal(now time.Time, header *wire.Request, callCount int, timeout time.Duration) (cause string, refusal *wire.Result) {
 	if refusal := g.limiter.GetTenant(header.Tenant).CheckQuota(now, callCount, header.ActionInProgress); refusal != nil {
 		return refusal.Cause, convertRefusal(refusal)

@@ -18,6 +18,8 @@ type fakeFleet struct {
 }
 
 func (f *fakeFleet) ConnectionCaps() *wire.ConnectionCaps                           { return f.caps.Load() }
+func (f *fakeFleet) GetQueueDelay(time.Time) time.Duration { return 0 }
+
 func (f *fakeFleet) ConcurrencyRatio(time.Time) float64                             { return f.ratio }
 func (f *fakeFleet) CheckEarlyAdmission(time.Time, *wire.Request, int) *wire.Result { return f.refusal }
 

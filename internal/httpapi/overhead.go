@@ -42,15 +42,14 @@ func (m *delayMeter) addSample(delay time.Duration) {
 	m.meanNanos.Add((int64(min(max(delay, 0), maxDelaySample)) - m.meanNanos.Load()) / delaySampleCount)
 }
 
-func (m *delayMeter) computeOverheadRate(time.Time) float64 {
-	return windowCost / max(time.Duration(m.meanNanos.Load()), time.Microsecond).Seconds()
-}
-
-// chargeOutOfTurn bounds the debt, so that it does not outlast a flood.
-func (s *Server) chargeOutOfTurn(tenant any, cost float64) {
-	if now := time.Now(); s.overhead.PredictWait(now, tenant, true) < quota.RetryAfter {
-		s.overhead.Charge(now, tenant, cost)
+// computeOverheadRate also uses the delay of the gateway's other requests. A request on a connection that has
+// waited to be accepted shows too short a delay.
+func (s *Server) computeOverheadRate(now time.Time) float64 {
+	delay := time.Duration(s.cpuDelay.meanNanos.Load())
+	if fleet := s.options.Fleet; fleet != nil {
+		delay = max(delay, min(fleet.GetQueueDelay(now), maxDelaySample))
 	}
+	return windowCost / max(delay, time.Microsecond).Seconds()
 }
 
 // waitToAccept precedes the first read of stream. Later connections wait in the kernel meanwhile.
@@ -99,10 +98,10 @@ func (e *exchange) waitToRefuse() {
 	maxWait := max(e.call.Timeout()-time.Since(e.startedAt), quota.MaxAcceptedWait)
 	s := e.server
 	isTurn, hasWaited := s.overhead.Wait(s.draining, quota.Work{Tenant: e.tenant, Cost: cost, MaxWait: maxWait})
-	if !isTurn {
-		// The client has probably given up and reconnected. Only a lower rate of accepts can slow it further.
-		s.chargeOutOfTurn(e.tenant, cost)
-		s.chargeOutOfTurn(unknownTenant{}, abandonedCost)
+	// A client whose refusal gets no turn times out and reconnects, so only fewer accepts can slow it further.
+	// The bound keeps that debt from outlasting the flood.
+	if !isTurn && s.overhead.PredictWait(time.Now(), unknownTenant{}, true) < quota.MaxAcceptedWait {
+		s.overhead.Charge(time.Now(), unknownTenant{}, abandonedCost)
 	}
 	if hasWaited {
 		// A waiting connection adds no concurrency, so the wait must not count toward its rebalancing.

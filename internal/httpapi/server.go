@@ -36,6 +36,8 @@ type Fleet interface {
 	ConnectionCaps() *wire.ConnectionCaps
 	// ConcurrencyRatio returns this gateway's concurrency over the fleet's mean, or 0 if it is unknown.
 	ConcurrencyRatio(now time.Time) float64
+	// GetQueueDelay returns how long the requests of all protocols have recently waited for the CPU.
+	GetQueueDelay(now time.Time) time.Duration
 	// CheckEarlyAdmission returns the refusal that Execute would give a request with the tenant, priority, action
 	// and timeout of header and about callCount calls, or nil.
 	CheckEarlyAdmission(receivedAt time.Time, header *wire.Request, callCount int) *wire.Result
@@ -113,7 +115,7 @@ func NewServer(executor Executor, options Options) *Server {
 	s.draining, s.startDrain = context.WithCancel(context.Background())
 	s.acceptResumedAt.Store(&time.Time{})
 	if !options.Limiter.IsDisabled() {
-		s.overhead = quota.NewScheduler(quota.Resource{GetRate: s.cpuDelay.computeOverheadRate, Burst: burstCost})
+		s.overhead = quota.NewScheduler(quota.Resource{GetRate: s.computeOverheadRate, Burst: burstCost})
 	}
 	options.Limiter.Requests.AddEvictor(s.uploads.evictSlowConnections)
 	options.Limiter.Responses.AddEvictor(s.downloads.evictSlowConnections)
