@@ -61,7 +61,12 @@ func (e *execution) handleFailureLocked(now time.Time, failed *attempt, err erro
 		e.sendLocked(now, reasonFailover)
 	default:
 		backoff := min(failoverBackoff*time.Duration(e.unsentCount-immediateFailovers), maxFailoverBackoff)
-		e.scheduleLocked(now.Add(addJitter(backoff)), reasonFailover)
+		sendAt := now.Add(addJitter(backoff))
+		if e.isOutOfTime(sendAt) {
+			// An attempt that the deadline overtakes would turn a write that is known not to be applied into an unknown outcome.
+			sendAt = e.deadline
+		}
+		e.scheduleLocked(sendAt, reasonFailover)
 	}
 }
 
