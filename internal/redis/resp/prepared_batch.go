@@ -154,7 +154,8 @@ func (b *preparedBatch) commitPrograms(callCount int) {
 	decision := b.executeOperations(b.groupOperations[:1])[0]
 	b.heldBytes -= readBytes
 	switch {
-	case decision.Code == wire.CodeOK:
+	case decision.Code == wire.CodeOK || decision.Code == wire.CodeResultExpired:
+		// The latter is the retry of a decision that has applied, after a purge of its partition.
 		b.finishGroup(0, decision)
 		b.releaseIntents()
 		b.window.recordSuccess(callCount)
@@ -196,10 +197,8 @@ func (b *preparedBatch) releaseIntents() {
 			case result.Code == wire.CodeResponseFull && time.Now().Before(deadline):
 				skippedIndexes = append(skippedIndexes, index)
 			case b.groups[index].flags&wire.RedisWrites == 0:
-			case result.Code == wire.CodeOK:
+			case result.Code == wire.CodeOK || result.Code == wire.CodeResultExpired || result.Code == wire.CodeTooLarge:
 				b.finishGroup(index, result)
-			case result.Code == wire.CodeTooLarge:
-				b.failGroup(index, result)
 			default:
 				b.failGroup(index, wire.NewUnanswered(b.groupOperations[index], result.GetDetail().GetMessage()))
 			}
@@ -210,6 +209,10 @@ func (b *preparedBatch) releaseIntents() {
 
 // finishGroup leaves no call of the group to a later round, in which it would follow the batch's later calls.
 func (b *preparedBatch) finishGroup(groupIndex int, result *wire.Result) {
+	if result.Code != wire.CodeOK {
+		b.failGroup(groupIndex, result)
+		return
+	}
 	planned := &b.groups[groupIndex]
 	b.distributeReplies(b.calls, planned, result)
 	for index, remaining := planned.first, planned.count; remaining > 0; index, remaining = b.calls[index].next, remaining-1 {

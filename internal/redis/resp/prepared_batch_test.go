@@ -127,3 +127,20 @@ func TestBatchWindowStaysSequentialUnderContention(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchAppliesOnceIfPurgeRedactsItsDecision(t *testing.T) {
+	f := newFixture(t, Options{Timeout: time.Minute})
+	f.interceptOnce("a", func(decision *wire.Operation) *wire.Result {
+		// The response is lost. Before the retry, leaders recover the intents, and another client purges the partition.
+		f.executor.applyLocked(decision)
+		for _, intent := range f.executor.shard.State().Intents {
+			f.executor.applyLocked(intent.BuildCompletion(true))
+		}
+		purge := &wire.Operation{PartitionKey: decision.PartitionKey}
+		setPurge(purge, []byte("purge"))
+		f.executor.applyLocked(purge)
+		return nil
+	})
+	f.dial().exchange(batchCommands, "-RESULTEXPIRED", ":1", "$-1", ":1", "-RESULTEXPIRED", ":1", ":1")
+	f.dial().exchange("exists a", ":0")
+}

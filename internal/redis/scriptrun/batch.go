@@ -77,6 +77,10 @@ func (b *batch) divideResult(result *wire.Result) (results []*wire.Result) {
 	switch {
 	case result.Code == wire.CodeOutcomeUnknown:
 		return slices.Repeat([]*wire.Result{result}, max(b.sentCount, 1))
+	case result.Code == wire.CodeResultExpired && !b.scheduler.isOnLeader():
+		// Only the replies showed how many jobs the applied attempt had. On a leader, each job has a record of its own.
+		unknown := wire.NewFailure(wire.CodeOutcomeUnknown, "a purge of the partition has erased the replies of the script's commit")
+		return append([]*wire.Result{result}, slices.Repeat([]*wire.Result{unknown}, max(b.sentCount-1, 0))...)
 	case result.Code == wire.CodeOK && b.scheduler.isOnLeader():
 		return append([]*wire.Result{{Value: result.Value}}, result.GetDetail().GetResults()...)
 	case result.Code == wire.CodeOK:
