@@ -46,14 +46,16 @@ On a real node with 1 GB, 2 purges a second for 130 s deleted 13 MB and wrote 2,
 | Compact all purges once a day | One rewrite of the store, in one burst |
 | Give each 1/24 of the hashes its own hour | A row stays for up to a day |
 
-The last was built. The bound on the whole erasure stays, since the Raft log has the same bytes for a day. The same run then wrote under 1 MB, since no hour ended in it, and the day's cost is about one rewrite
-of the rows at any rate of purges. Requests with less than a table between them share a compaction, because new flushes would make each rewrite the same tables.
+The last was built. The bound on the whole erasure stays, since the Raft log has the same bytes for a day. The same run then wrote under 1 MB, since no hour ended in it, and the computed cost of a day is one rewrite
+of the rows, plus the tables at the edges of each hour's hashes. On a real node with 280 MB those were all tables: 200 purged values were all still there two minutes
+before the hour, and all gone two minutes after it. Requests with less than a table between them share a compaction, because new flushes would make each rewrite the same tables.
 
 Two cases left the bytes behind although the compaction had run:
 
 - A range delete skips the expired rows that a scan has passed, and a compaction drops only what has a tombstone. A purge now deletes those too.
 - A compaction during a backup or a checksum keeps the row for that snapshot, and puts it into the last level with its tombstone, where no manual compaction starts.
-  The pass now waits for the open snapshots, and then marks the tables that have pinned keys.
+  The pass now waits for the open snapshots, and then marks the tables that have pinned keys. It also marks those with tombstones, which have the partition key:
+  Pebble moves a table without rewriting it if nothing below overlaps, and that failed `TestPurgedBytesLeaveTheTables` in 2 of 40 runs.
 
 ## A record knows only its bucket
 

@@ -31,7 +31,8 @@ func TestFailedDirectorySyncFailsFlush(t *testing.T) {
 		}
 		return nil
 	}))
-	f := fixture{t: t, store: openStore(t, Options{FS: faultyFS}), timeMs: startTimeMs, namespace: testNamespace}.withShard(1, 1, math.MaxUint64)
+	store := openStore(t, Options{FS: faultyFS})
+	f := fixture{t: t, store: store, timeMs: startTimeMs, namespace: testNamespace}.withShard(1, 1, math.MaxUint64)
 	f.apply(newPut("user", "key", "value"))
 	isFailing.Store(true)
 	err := f.store.Flush()

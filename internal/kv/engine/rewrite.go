@@ -26,22 +26,23 @@ func (e *Engine) RewriteRanges(ctx context.Context, ranges []pebble.KeyRange) er
 		if err := e.db.Compact(ctx, keys.Start, keys.End, true); err != nil {
 			return err
 		}
-		if err := e.rewritePinnedTables(ctx, keys); err != nil {
+		if err := e.rewriteRemainingTables(ctx, keys); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// rewritePinnedTables compacts the tables that have kept a key for a snapshot. Such a key can be in the last level together
-// with its tombstone, where only a marker lets a compaction reach it; see markUnpinnedTables.
-func (e *Engine) rewritePinnedTables(ctx context.Context, keys pebble.KeyRange) error {
+// rewriteRemainingTables compacts the tables that still have a deleted key after a compaction of keys: one that was kept for a
+// snapshot, or a tombstone in a table that was moved without a rewrite. Only a marker lets a compaction reach those in the
+// last level; see markUnpinnedTables. Level 0 has only later writes.
+func (e *Engine) rewriteRemainingTables(ctx context.Context, keys pebble.KeyRange) error {
 	levels, err := e.db.SSTables(pebble.WithProperties(), pebble.WithKeyRangeFilter(keys.Start, keys.End))
 	if err != nil {
 		return err
 	}
-	tables := slices.DeleteFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool {
-		return table.Properties.SnapshotPinnedKeys == 0
+	tables := slices.DeleteFunc(slices.Concat(levels[1:]...), func(table pebble.SSTableInfo) bool {
+		return table.Properties.SnapshotPinnedKeys == 0 && table.Properties.NumDeletions == 0
 	})
 	// The first compaction flushes all markers at once.
 	for _, table := range tables {
