@@ -75,10 +75,8 @@ func TestOpaqueLookupsAreRateLimited(t *testing.T) {
 		other := newRequest(slices.Repeat([]*wire.Operation{newLookup("id")}, 40)...)
 		other.Tenant = "other"
 		(<-c.startCall(other)).requireCodes(t, slices.Repeat([]wire.Code{wire.CodeOK}, 40)...)
-		// The tenants are repaid equally, and the first may start again when the second has no debt left and the whole burst is its own.
-		advanceTime(79 * time.Second / quota.LookupsPerSecond)
-		c.callGateway(newLookup("id")).requireCodes(t, wire.CodeOverloaded)
-		advanceTime(2 * time.Second / quota.LookupsPerSecond)
-		c.callGateway(newLookup("id")).requireCodes(t, wire.CodeOK)
+		// The tenants are repaid equally, so the first gets half of the rate.
+		advanceTime(3 * time.Second / quota.LookupsPerSecond)
+		c.callGateway(newLookup("id"), newLookup("id"), newLookup("id")).requireCodes(t, wire.CodeOK, wire.CodeOK, wire.CodeOverloaded)
 	})
 }

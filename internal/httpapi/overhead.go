@@ -26,7 +26,7 @@ const (
 	servedCredit = 10 * refusalCost
 	// windowCost of overhead passes in the time that one request waits for the CPU, so a request finds about that much ahead of it.
 	windowCost = 50
-	burstCost  = 8000
+	burstCost  = 16_000
 	// maxDelaySample sets the lowest rate, which is that of a server that is busy for other reasons.
 	maxDelaySample   = 8 * time.Millisecond
 	delaySampleCount = 16

@@ -37,7 +37,7 @@ type Entry struct {
 
 // A Queue has the tenants that are in debt or wait. It is not safe for concurrent use.
 type Queue struct {
-	// Burst is the debt that the tenants may have together without waiting.
+	// Burst is the debt that a tenant may have without waiting. It is divided by the number of debtors when that debt begins.
 	Burst float64
 
 	flowByTenant map[any]*flow
@@ -53,6 +53,8 @@ type Queue struct {
 // flow is the state of one tenant.
 type flow struct {
 	tenant any
+	// allowance is the debt at which entries wait. If it followed the number of flows, entries would start in lumps.
+	allowance float64
 	// debt is negative while waiting entries have been paid for in advance.
 	debt            float64
 	inProgress, new class
@@ -114,14 +116,12 @@ func (q *Queue) openFlow(tenant any) *flow {
 		if q.flowByTenant == nil {
 			q.flowByTenant = map[any]*flow{}
 		}
-		current = &flow{tenant: tenant, turnCount: 1, newTurnCount: 1}
+		current = &flow{tenant: tenant, allowance: q.Burst / float64(len(q.flows)+1), turnCount: 1, newTurnCount: 1}
 		q.flowByTenant[tenant] = current
 		q.flows = append(q.flows, current)
 	}
 	return current
 }
-
-func (q *Queue) getAllowance() float64 { return q.Burst / float64(len(q.flows)) }
 
 // Charge adds cost to the debt of tenant, without waiting.
 func (q *Queue) Charge(tenant any, cost float64) { q.openFlow(tenant).debt += cost }
@@ -146,7 +146,7 @@ func (q *Queue) TryStart(tenant any, cost float64) bool {
 		return true
 	}
 	current := q.openFlow(tenant)
-	if current.isWaiting() || current.debt >= q.getAllowance() {
+	if current.isWaiting() || current.debt >= current.allowance {
 		return false
 	}
 	current.debt += cost
@@ -180,7 +180,7 @@ func (q *Queue) Pop() *Entry {
 		index := q.nextIndex % len(q.flows)
 		current := q.flows[index]
 		q.nextIndex = index + 1
-		if !current.isWaiting() || current.debt >= q.getAllowance() {
+		if !current.isWaiting() || current.debt >= current.allowance {
 			continue
 		}
 		current.turnCount += 1 - current.turnCount/shareTurnCount
@@ -207,7 +207,7 @@ func (q *Queue) PredictCost(tenant any, isInProgress bool) (totalCost float64) {
 	if own == nil {
 		return 0
 	}
-	precedingCost := max(own.debt-q.getAllowance(), 0) + own.inProgress.waitingCost
+	precedingCost := max(own.debt-own.allowance, 0) + own.inProgress.waitingCost
 	if !isInProgress {
 		// The actions that start meanwhile will add entries that overtake it.
 		precedingCost += own.new.waitingCost * own.turnCount / max(own.newTurnCount, 1)
