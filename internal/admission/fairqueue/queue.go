@@ -60,6 +60,8 @@ type flow struct {
 	inProgress, new class
 	// turnCount is a decaying count of the flow's turns, and newTurnCount of those that went to new actions.
 	turnCount, newTurnCount float64
+	// turnsPerAction is the recent peak of their ratio. A few new actions that start in a row must not lower it.
+	turnsPerAction float64
 }
 
 // class is a part of a flow's entries.
@@ -116,7 +118,7 @@ func (q *Queue) openFlow(tenant any) *flow {
 		if q.flowByTenant == nil {
 			q.flowByTenant = map[any]*flow{}
 		}
-		current = &flow{tenant: tenant, allowance: q.Burst / float64(len(q.flows)+1), turnCount: 1, newTurnCount: 1}
+		current = &flow{tenant: tenant, allowance: q.Burst / float64(len(q.flows)+1), turnCount: 1, newTurnCount: 1, turnsPerAction: 1}
 		q.flowByTenant[tenant] = current
 		q.flows = append(q.flows, current)
 	}
@@ -190,6 +192,7 @@ func (q *Queue) Pop() *Entry {
 			element = current.new.waiting.Front()
 			current.newTurnCount++
 		}
+		current.turnsPerAction = max(current.turnCount/max(current.newTurnCount, 1), current.turnsPerAction*(1-0.5/shareTurnCount))
 		entry := element.Value.(*Entry)
 		q.Remove(entry)
 		current.debt += entry.Cost
@@ -210,7 +213,7 @@ func (q *Queue) PredictCost(tenant any, isInProgress bool) (totalCost float64) {
 	precedingCost := max(own.debt-own.allowance, 0) + own.inProgress.waitingCost
 	if !isInProgress {
 		// The actions that start meanwhile will add entries that overtake it.
-		precedingCost += own.new.waitingCost * own.turnCount / max(own.newTurnCount, 1)
+		precedingCost += own.new.waitingCost * own.turnsPerAction
 	}
 	for _, current := range q.flows {
 		totalCost += min(current.getBacklog(), precedingCost)
