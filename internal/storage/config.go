@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"math"
 	"runtime"
 	"time"
 
@@ -43,8 +44,8 @@ type Config struct {
 	// DiskReserveBytes is the free space below which the node takes no writes that add data. The
 	// default follows the size of the store and of the file system; see minDiskReserveBytes.
 	DiskReserveBytes uint64
-	// SnapshotBytesPerSecond limits the outgoing snapshots together. Foreground latency lowers
-	// the rate, down to an eighth of this one.
+	// SnapshotBytesPerSecond limits the outgoing snapshots together. The default is no limit. Foreground latency lowers
+	// the rate, down to 16 MiB/s or an eighth of this one.
 	SnapshotBytesPerSecond int
 	// CallSampleStride is the number of calls per sample of a shard's load.
 	CallSampleStride int
@@ -94,7 +95,7 @@ func (c Config) withDefaults() (Config, error) {
 	c.CacheBytes = cmp.Or(c.CacheBytes, 1<<30)
 	c.MaxEntryBytes = cmp.Or(c.MaxEntryBytes, 1<<20)
 	c.MaxEntryVersion = cmp.Or(c.MaxEntryVersion, wire.MaxEntryVersion)
-	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 128<<20)
+	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, math.MaxInt)
 	c.CallSampleStride = cmp.Or(c.CallSampleStride, 32)
 	c.CPUCount = cmp.Or(c.CPUCount, runtime.GOMAXPROCS(0))
 	c.WorkerCount = cmp.Or(c.WorkerCount, max(4, c.CPUCount))

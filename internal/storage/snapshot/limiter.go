@@ -9,7 +9,7 @@ import (
 // NewYieldLimiter returns the limiter of background transfers with a maximum of bytesPerSecond while
 // foreground traffic is congested. It allows a burst of 100 ms.
 func NewYieldLimiter(bytesPerSecond int) *rate.Limiter {
-	bytesPerSecond /= yieldDivisor
+	bytesPerSecond = min(bytesPerSecond/yieldDivisor, maxYieldBytesPerSecond)
 	return rate.NewLimiter(rate.Limit(max(bytesPerSecond, 1)), max(bytesPerSecond/10, 1))
 }
 

@@ -11,10 +11,15 @@ import (
 )
 
 const (
-	// yieldDivisor gives the minimum rate, which keeps a repair going under any foreground load.
-	yieldDivisor = 8
-	// rampDuration is how long the rate takes to rise from the minimum to the maximum.
-	rampDuration = 30 * time.Second
+	// The minimum rate keeps a repair going under any foreground load. It is a fraction of a low maximum.
+	maxYieldBytesPerSecond, yieldDivisor = 16 << 20, 8
+	// rateGrowth is the factor per latencyWindow, which doubles the rate in 3 s.
+	rateGrowth = 1.125
+	// The rate stays within maxRateHeadroom times the recent throughput, or halving it would not slow the transfers.
+	// throughputDecay is the factor per latencyWindow with which a peak of that throughput is forgotten.
+	maxRateHeadroom, throughputDecay = 1.5, 0.9
+	// congestionMemory is how long a node without foreground traffic raises its rate gradually after a congestion.
+	congestionMemory = 10 * time.Second
 	// A chunk holds chunkDuration of data at the current rate. Requests queue behind it for a CPU and for
 	// the link, while a smaller one would leave the transfer waiting for round trips.
 	chunkDuration                      = 8 * time.Millisecond
@@ -31,15 +36,18 @@ const (
 	maxLatencyRatio = 1.25
 )
 
-// ratePacer sets the rate of a node's outgoing snapshots by additive increase and multiplicative
-// decrease (journal/large-data.md).
+// ratePacer sets the rate of a node's outgoing snapshots by multiplicative increase and
+// decrease, so it finds the hardware's rate in a time that grows only with its logarithm (journal/repair-speed.md).
 type ratePacer struct {
 	maxRate rate.Limit
 	// yieldLimiter replaces limiter for a chunk while either end is congested.
 	limiter, yieldLimiter *rate.Limiter
+	// windowBytes is what snapshots and restores have moved since the last updateRate.
+	windowBytes atomic.Int64
 
-	mutex       sync.Mutex
-	decreasedAt time.Time
+	mutex          sync.Mutex
+	decreasedAt    time.Time
+	peakThroughput rate.Limit
 }
 
 func newRatePacer(bytesPerSecond int) *ratePacer {
@@ -48,16 +56,18 @@ func newRatePacer(bytesPerSecond int) *ratePacer {
 }
 
 // updateRate runs once per latencyWindow. With foreground traffic, a repair starts at the minimum rate.
-func (p *ratePacer) updateRate(isTransferring, hasForeground bool) {
+func (p *ratePacer) updateRate(now time.Time, isTransferring, hasForeground bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	switch minRate := p.yieldLimiter.Limit(); {
-	case !hasForeground:
+	throughput := rate.Limit(float64(p.windowBytes.Swap(0)) / latencyWindow.Seconds())
+	p.peakThroughput = max(throughput, p.peakThroughput*throughputDecay)
+	switch {
+	case !hasForeground && now.Sub(p.decreasedAt) >= congestionMemory:
 		p.setRateLocked(p.maxRate)
 	case !isTransferring:
-		p.setRateLocked(minRate)
+		p.setRateLocked(p.yieldLimiter.Limit())
 	default:
-		p.setRateLocked(p.limiter.Limit() + (p.maxRate-minRate)*rate.Limit(latencyWindow)/rate.Limit(rampDuration))
+		p.setRateLocked(min(p.limiter.Limit()*rateGrowth, p.peakThroughput*maxRateHeadroom))
 	}
 }
 
@@ -83,7 +93,7 @@ func (p *ratePacer) selectLimiter(isCongested bool) *rate.Limiter {
 }
 
 func computeChunkBytes(limiter *rate.Limiter) int {
-	return min(max(int(float64(limiter.Limit())*chunkDuration.Seconds()), minChunkBytes), maxChunkBytes)
+	return int(min(max(float64(limiter.Limit())*chunkDuration.Seconds(), minChunkBytes), maxChunkBytes))
 }
 
 // updateLinkChunkBytes returns the bound that follows linkChunkBytes after a message of chunkBytes that took roundTrip.
@@ -147,7 +157,7 @@ func (t *Transfers) SampleLatency(now time.Duration) (isDelayed bool) {
 	monitor.windowEnd = now + latencyWindow
 	isTransferring := now < monitor.transferringUntil
 	hasForeground, isElevated := monitor.closeWindow(!isTransferring || now-monitor.uncongestedAt > health.CongestionWindow)
-	t.pacer.updateRate(isTransferring, hasForeground)
+	t.pacer.updateRate(time.Now(), isTransferring, hasForeground)
 	t.restores.hasForeground.Store(hasForeground)
 	return isTransferring && (isElevated || t.config.Store.HasBacklog())
 }

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -10,33 +11,42 @@ import (
 )
 
 func TestSnapshotRateFollowsForegroundTraffic(t *testing.T) {
-	const maxRate, minRate = 128 << 20, 16 << 20
-	pacer := newRatePacer(maxRate)
-	requireRate := func(step string, expected rate.Limit, expectedChunkBytes int) {
+	const maxRate, minRate, hardwareRate = math.MaxInt, 16 << 20, 800 << 20
+	pacer, now := newRatePacer(maxRate), time.Now()
+	requireRate := func(step string, lower, upper rate.Limit, expectedChunkBytes int) {
 		t.Helper()
 		limiter := pacer.selectLimiter(false)
-		if chunkBytes := computeChunkBytes(limiter); limiter.Limit() != expected || chunkBytes>>16 != expectedChunkBytes>>16 {
-			t.Fatalf("%s: rate=%v and chunk_bytes=%d, expected %v and about %d", step, limiter.Limit(), chunkBytes, expected, expectedChunkBytes)
+		chunkBytes := computeChunkBytes(limiter)
+		if limiter.Limit() < lower || limiter.Limit() > upper || chunkBytes>>16 != expectedChunkBytes>>16 {
+			t.Fatalf("%s: rate=%v and chunk_bytes=%d, expected %v to %v and about %d",
+				step, limiter.Limit(), chunkBytes, lower, upper, expectedChunkBytes)
 		}
 	}
-	pacer.updateRate(false, true)
-	requireRate("before a transfer", minRate, minChunkBytes)
-	for range rampDuration/latencyWindow + 1 {
-		pacer.updateRate(true, true)
+	runTransfers := func(duration time.Duration, hasForeground bool) {
+		for range duration / latencyWindow {
+			now = now.Add(latencyWindow)
+			pacer.windowBytes.Add(int64(float64(min(pacer.limiter.Limit(), hardwareRate)) * latencyWindow.Seconds()))
+			pacer.updateRate(now, true, hasForeground)
+		}
 	}
-	requireRate("after the ramp", maxRate, maxChunkBytes)
-	now := time.Now()
+	pacer.updateRate(now, false, true)
+	requireRate("before a transfer", minRate, minRate, minChunkBytes)
+	runTransfers(20*time.Second, true)
+	requireRate("after the ramp", hardwareRate, maxRateHeadroom*hardwareRate, maxChunkBytes)
+	runTransfers(time.Hour, true)
 	for range maxOutgoingCount {
 		pacer.decreaseRate(now)
 	}
-	requireRate("after one period of congestion", maxRate/2, maxChunkBytes/2)
+	requireRate("after one period of congestion", hardwareRate/2, hardwareRate*3/4, maxChunkBytes)
 	for range 10 {
 		now = now.Add(health.CongestionWindow)
 		pacer.decreaseRate(now)
 	}
-	requireRate("after repeated congestion", minRate, minChunkBytes)
-	pacer.updateRate(true, false)
-	requireRate("without foreground traffic", maxRate, maxChunkBytes)
+	requireRate("after repeated congestion", minRate, minRate, minChunkBytes)
+	runTransfers(latencyWindow, false)
+	requireRate("without foreground traffic, after the receiver's congestion", minRate, 2*minRate, minChunkBytes)
+	runTransfers(congestionMemory, false)
+	requireRate("without foreground traffic", maxRate, maxRate, maxChunkBytes)
 }
 
 func TestLatencyBaselineIgnoresWhatSnapshotsAdd(t *testing.T) {

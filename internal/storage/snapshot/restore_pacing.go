@@ -19,6 +19,7 @@ type restorePacer struct {
 // ChargeRestore takes the size of a restore step that has been served, and returns how long its sender must pause.
 func (t *Transfers) ChargeRestore(now time.Time, sizeBytes int) (pause time.Duration) {
 	restores := &t.restores
+	t.pacer.windowBytes.Add(int64(sizeBytes))
 	if restores.hasLoaded.Store(true); !restores.hasForeground.Load() {
 		return 0
 	}

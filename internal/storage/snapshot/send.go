@@ -82,6 +82,7 @@ func (t *Transfers) Send(follower Follower, takeSnapshot func() (*kv.Snapshot, e
 		if err := WaitForBytes(t.config.Scope.Context(), limiter, partBytes); err != nil {
 			return err
 		}
+		t.pacer.windowBytes.Add(int64(partBytes))
 		sentAt := time.Now()
 		if err := t.sendChunk(channel, chunk); err != nil {
 			return err
