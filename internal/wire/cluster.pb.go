@@ -3324,9 +3324,11 @@ type AdminResponse struct {
 	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=kvgate.v1.Code" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// Join and cluster administration: the state after the change.
-	State         *ClusterState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State *ClusterState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// METHOD_SNAPSHOT: how many messages of the transfer may be unanswered at once. An earlier release leaves it 0, and takes one.
+	SnapshotWindow uint32 `protobuf:"varint,250,opt,name=snapshot_window,json=snapshotWindow,proto3" json:"snapshot_window,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AdminResponse) Reset() {
@@ -3378,6 +3380,13 @@ func (x *AdminResponse) GetState() *ClusterState {
 		return x.State
 	}
 	return nil
+}
+
+func (x *AdminResponse) GetSnapshotWindow() uint32 {
+	if x != nil {
+		return x.SnapshotWindow
+	}
+	return 0
 }
 
 // JoinRequest adds a node, or updates the address of a known one. It retires no node.
@@ -4535,11 +4544,12 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12)\n" +
-	"\x10overrides_quorum\x18\x05 \x01(\bR\x0foverridesQuorum\"}\n" +
+	"\x10overrides_quorum\x18\x05 \x01(\bR\x0foverridesQuorum\"\xa7\x01\n" +
 	"\rAdminResponse\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.kvgate.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12-\n" +
-	"\x05state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\x05state\"Q\n" +
+	"\x05state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\x05state\x12(\n" +
+	"\x0fsnapshot_window\x18\xfa\x01 \x01(\rR\x0esnapshotWindow\"Q\n" +
 	"\vJoinRequest\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12\x1d\n" +
 	"\n" +

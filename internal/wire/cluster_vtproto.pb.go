@@ -1082,6 +1082,7 @@ func (m *AdminResponse) CloneVT() *AdminResponse {
 	r.Code = m.Code
 	r.Message = m.Message
 	r.State = m.State.CloneVT()
+	r.SnapshotWindow = m.SnapshotWindow
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3181,6 +3182,9 @@ func (this *AdminResponse) EqualVT(that *AdminResponse) bool {
 		return false
 	}
 	if !this.State.EqualVT(that.State) {
+		return false
+	}
+	if this.SnapshotWindow != that.SnapshotWindow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6742,6 +6746,13 @@ func (m *AdminResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SnapshotWindow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotWindow))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.State != nil {
 		size, err := m.State.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8793,6 +8804,9 @@ func (m *AdminResponse) SizeVT() (n int) {
 	if m.State != nil {
 		l = m.State.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SnapshotWindow != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotWindow))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15977,6 +15991,25 @@ func (m *AdminResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotWindow", wireType)
+			}
+			m.SnapshotWindow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SnapshotWindow |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24713,6 +24746,25 @@ func (m *AdminResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotWindow", wireType)
+			}
+			m.SnapshotWindow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SnapshotWindow |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1738,7 +1738,8 @@ func (x *ConfirmTermsResponse) GetTimeMs() uint64 {
 	return 0
 }
 
-// SnapshotChunk is one part of a shard's state. The sender waits for each response.
+// SnapshotChunk is one part of a shard's state. The sender waits for the first response, and then keeps
+// up to AdminResponse.snapshot_window messages in flight. It repeats those whose connection broke.
 type SnapshotChunk struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Envelope   *Envelope              `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
