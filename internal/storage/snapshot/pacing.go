@@ -96,7 +96,7 @@ func computeChunkBytes(limiter *rate.Limiter) int {
 	return int(min(max(float64(limiter.Limit())*chunkDuration.Seconds(), minChunkBytes), maxChunkBytes))
 }
 
-// updateLinkChunkBytes returns the bound that follows linkChunkBytes after a message of chunkBytes that took roundTrip.
+// updateLinkChunkBytes returns the bound that follows linkChunkBytes after a message that took roundTrip, with chunkBytes in flight.
 // A short message that is on time, such as the last part of a chunk, does not lower it.
 func updateLinkChunkBytes(linkChunkBytes, chunkBytes int, roundTrip time.Duration) int {
 	estimatedBytes := int(float64(chunkBytes) * float64(targetRoundTrip) / float64(max(roundTrip, targetRoundTrip/2)))

@@ -12,30 +12,22 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// spaceCheckInterval is how often a waiting transfer checks that the disk can keep its files.
-const spaceCheckInterval = 250 * time.Millisecond
-
 // storeErrorDuration is how long a file system error is reported. The retries of the senders renew it.
 const storeErrorDuration = 30 * time.Second
 
 // maxAssembledBytes is the limit of a chunk that is sent in one message.
 const maxAssembledBytes = transport.MaxMessageBytes
 
-var errNoFreeSlot = fmt.Errorf("the receiver has %d transfers in progress", maxIncomingCount)
-
-type incomingChunk struct {
-	*wire.SnapshotChunk
-	// result has capacity 1.
-	result chan error
-	// disconnected is closed with the connection that carried the chunk.
-	disconnected <-chan struct{}
-}
+var errMisaddressed = errors.New("it is addressed to another node")
 
 // HandleChunk passes the chunk to its transfer's goroutine and returns that one's verdict.
 func (t *Transfers) HandleChunk(call *transport.Call, chunk *wire.SnapshotChunk) *wire.AdminResponse {
 	t.config.Peers.CloseIfMisrouted(call, chunk.Envelope.GetToNodeId())
-	incoming := incomingChunk{chunk, make(chan error, 1), call.Context().Done()}
-	err := t.routeChunk(incoming)
+	incoming := incomingChunk{chunk, make(chan error, 1)}
+	err := errMisaddressed
+	if t.config.Peers.IsAddressedHere(chunk.Envelope) {
+		err = t.routeChunk(incoming, call.Context().Done())
+	}
 	if err == nil {
 		select {
 		case err = <-incoming.result:
@@ -52,47 +44,21 @@ func (t *Transfers) HandleChunk(call *transport.Call, chunk *wire.SnapshotChunk)
 		}
 		return wire.NewAdminFailure(code, "snapshot transfer_id=%016x: %v", chunk.TransferId, err)
 	}
-	return &wire.AdminResponse{}
+	return &wire.AdminResponse{SnapshotWindow: maxWindowCount}
 }
 
-func (t *Transfers) routeChunk(chunk incomingChunk) error {
-	if !t.config.Peers.IsAddressedHere(chunk.Envelope) {
-		return errors.New("it is addressed to another node")
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	chunks := t.incoming[chunk.TransferId]
-	if chunks == nil {
-		if chunk.State.GetShard().GetHashRange() == nil {
-			return errors.New("the transfer has ended")
-		}
-		if len(t.incoming) >= maxIncomingCount {
-			return errNoFreeSlot
-		}
-		chunks = make(chan incomingChunk, 1)
-		t.incoming[chunk.TransferId] = chunks
-		t.config.Scope.Spawn(func() { t.runIncomingTransfer(chunk.SnapshotChunk, chunks) })
-	}
-	select {
-	case chunks <- chunk:
-		return nil
-	default:
-		return errors.New("the previous chunk is unanswered")
-	}
-}
-
-// runIncomingTransfer receives the chunks that start with first, and installs them.
-func (t *Transfers) runIncomingTransfer(first *wire.SnapshotChunk, chunks <-chan incomingChunk) {
+// runIncomingTransfer receives the chunks of transfer, and installs them.
+func (t *Transfers) runIncomingTransfer(transfer *incomingTransfer) {
+	// After the installation err is nil, which also answers a repetition of the last message.
+	var err error
 	defer func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		delete(t.incoming, first.TransferId)
-		if len(chunks) > 0 {
-			(<-chunks).result <- errors.New("the transfer has ended")
-		}
+		t.endIncomingLocked(transfer, err)
 	}()
+	first := transfer.first
 	var receiver *kv.SnapshotReceiver
-	err := t.runDiskStep(func() (err error) {
+	err = t.runDiskStep(func() (err error) {
 		receiver, err = t.config.Store.NewSnapshotReceiver(first.State)
 		return err
 	})
@@ -101,25 +67,21 @@ func (t *Transfers) runIncomingTransfer(first *wire.SnapshotChunk, chunks <-chan
 			t.config.Logger.Warn("cannot receive a snapshot", "error", err)
 		}
 		t.observeReceiveError(err)
-		(<-chunks).result <- err
 		return
 	}
 	// Abort closes, and so syncs, the open table.
 	defer func() { _ = t.runDiskStep(func() error { receiver.Abort(); return nil }) }()
 	writeData := func(data []byte) error { return t.runDiskStep(func() error { return receiver.Write(data) }) }
 	isNewReplica := !t.host.HasShardData(first.State.Shard.ShardId)
-	var chunk incomingChunk
 	// parts has the data of the continued messages since the last complete chunk.
 	var parts []byte
 	for sequence := uint64(0); ; sequence++ {
-		var isReceived bool
-		if chunk, isReceived = t.waitForChunk(chunks, chunk.disconnected, isNewReplica); !isReceived {
+		var chunk incomingChunk
+		if chunk, err = t.waitForChunk(transfer, sequence, isNewReplica); err != nil {
 			return
 		}
 		switch err = t.host.CheckSpace(len(parts)+len(chunk.Data), isNewReplica); {
 		case err != nil:
-		case chunk.Sequence != sequence:
-			err = fmt.Errorf("sequence=%d, expected %d", chunk.Sequence, sequence)
 		case chunk.Last:
 			if err = t.runDiskStep(receiver.Finish); err == nil {
 				err = t.host.InstallSnapshot(first, receiver)
@@ -182,23 +144,4 @@ func (t *Transfers) GetStoreError() string {
 		return ""
 	}
 	return t.storeError
-}
-
-// waitForChunk returns the next chunk, unless the transfer must give up its slot and its files first.
-func (t *Transfers) waitForChunk(chunks <-chan incomingChunk, disconnected <-chan struct{}, isNewReplica bool) (chunk incomingChunk, isReceived bool) {
-	for timeout := time.After(chunkTimeout); ; {
-		select {
-		case chunk = <-chunks:
-			return chunk, true
-		case <-time.After(spaceCheckInterval):
-			if t.host.CheckSpace(0, isNewReplica) == nil {
-				continue
-			}
-		case <-disconnected:
-			// The sender starts a new transfer, which needs this one's slot.
-		case <-timeout:
-		case <-t.config.Scope.Done():
-		}
-		return chunk, false
-	}
 }

@@ -1,7 +1,6 @@
 package snapshot
 
 import (
-	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -53,14 +52,29 @@ func (t *Transfers) Send(follower Follower, takeSnapshot func() (*kv.Snapshot, e
 		return errors.New("the follower is unreachable")
 	}
 
-	sentBytes, linkChunkBytes := uint64(0), firstChunkBytes
-	chunk := &wire.SnapshotChunk{
-		Envelope: t.config.Peers.BuildEnvelope(remote.ID), TransferId: rand.Uint64(), State: snapshot.State(), ToReplicaId: follower.ReplicaID,
+	if err := t.sendChunks(follower, channel, snapshot); err != nil {
+		return err
 	}
+	t.config.SentSnapshots.Inc()
+	return nil
+}
+
+func (t *Transfers) sendChunks(follower Follower, channel *transport.Channel, snapshot *kv.Snapshot) (err error) {
+	ctx, remote := t.config.Scope.Context(), follower.Peer
+	var sentBytes uint64
+	window := sendWindow{channel: channel, checkFollower: follower.checkMembership, maxCount: 1, linkBytes: firstChunkBytes}
+	window.onAccepted = func(chunk *wire.SnapshotChunk) {
+		sentBytes += uint64(len(chunk.Data))
+		follower.Progress.observeSentBytes(sentBytes)
+		t.config.SentBytes.Add(float64(len(chunk.Data)))
+	}
+	defer window.cancelCalls()
+
+	envelope, transferID := t.config.Peers.BuildEnvelope(remote.ID), rand.Uint64()
 	var unsent []byte
-	for wasCongested := true; !chunk.Last; chunk.Sequence++ {
-		if !follower.IsMember() {
-			return errors.New("the follower was removed from the shard")
+	for sequence, wasCongested := uint64(0), true; ; sequence++ {
+		if err := follower.checkMembership(); err != nil {
+			return err
 		}
 		isCongested := t.host.IsCongested() || remote.GetState().Health.IsCongested
 		// Only the onset counts, so that one congested follower does not slow the transfers to the others.
@@ -69,6 +83,10 @@ func (t *Transfers) Send(follower Follower, takeSnapshot func() (*kv.Snapshot, e
 		}
 		wasCongested = isCongested
 		limiter := t.pacer.selectLimiter(isCongested)
+		chunk := &wire.SnapshotChunk{Envelope: envelope, TransferId: transferID, Sequence: sequence}
+		if sequence == 0 {
+			chunk.State, chunk.ToReplicaId = snapshot.State(), follower.ReplicaID
+		}
 		if len(unsent) == 0 {
 			unsent, err = snapshot.NextChunk(computeChunkBytes(limiter))
 			if chunk.Last = errors.Is(err, io.EOF); err != nil && !chunk.Last {
@@ -76,36 +94,25 @@ func (t *Transfers) Send(follower Follower, takeSnapshot func() (*kv.Snapshot, e
 				return err
 			}
 		}
-		partBytes := min(len(unsent), linkChunkBytes)
+		partBytes, err := window.waitForRoom(ctx, len(unsent))
+		if err != nil {
+			return err
+		}
 		chunk.Data, unsent = unsent[:partBytes], unsent[partBytes:]
 		chunk.Continued = len(unsent) > 0
-		if err := WaitForBytes(t.config.Scope.Context(), limiter, partBytes); err != nil {
+		if err := WaitForBytes(ctx, limiter, partBytes); err != nil {
 			return err
 		}
 		t.pacer.windowBytes.Add(int64(partBytes))
-		sentAt := time.Now()
-		if err := t.sendChunk(channel, chunk); err != nil {
-			return err
+		if window.sendMessage(chunk); chunk.Last {
+			return window.waitForAll(ctx)
 		}
-		linkChunkBytes = updateLinkChunkBytes(linkChunkBytes, partBytes, time.Since(sentAt))
-		sentBytes += uint64(partBytes)
-		follower.Progress.observeSentBytes(sentBytes)
-		t.config.SentBytes.Add(float64(partBytes))
-		chunk.State, chunk.ToReplicaId = nil, 0
 	}
-	t.config.SentSnapshots.Inc()
-	return nil
 }
 
-func (t *Transfers) sendChunk(channel *transport.Channel, chunk *wire.SnapshotChunk) error {
-	ctx, cancel := context.WithTimeout(t.config.Scope.Context(), chunkTimeout)
-	defer cancel()
-	response := &wire.AdminResponse{}
-	if err := channel.Call(ctx, wire.Method_METHOD_SNAPSHOT, chunk, response); err != nil {
-		return err
+func (f Follower) checkMembership() error {
+	if !f.IsMember() {
+		return errors.New("the follower was removed from the shard")
 	}
-	if response.Code == wire.CodeOverloaded {
-		return errNoFreeSlot
-	}
-	return response.Err()
+	return nil
 }

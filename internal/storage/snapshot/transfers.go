@@ -2,7 +2,8 @@
 // foreground traffic.
 //
 // Invariants:
-//   - A transfer has one chunk, or one part of a chunk, in flight, and any failure ends it. Nothing is installed before its last chunk.
+//   - A transfer has at most maxWindowCount messages in flight, each with a chunk or a part of one. They are written in order, once each.
+//   - A transfer outlasts a broken connection, and any other failure ends it. Nothing is installed before its last chunk.
 //   - A node has at most maxOutgoingCount and maxIncomingCount transfers, and the outgoing ones share one rate.
 package snapshot
 
@@ -24,6 +25,8 @@ import (
 const (
 	maxOutgoingCount = 4
 	maxIncomingCount = 8
+	// maxWindowCount messages let the sender, the link and the receiver work at the same time.
+	maxWindowCount = 4
 	// chunkTimeout ends a stalled transfer, on both sides.
 	chunkTimeout = 20 * time.Second
 )
@@ -66,7 +69,7 @@ type Transfers struct {
 	overdueStepCount atomic.Int32
 
 	mutex    sync.Mutex
-	incoming map[uint64]chan incomingChunk
+	incoming map[uint64]*incomingTransfer
 	// storeError is the last file system error of an incoming transfer.
 	storeError   string
 	storeErrorAt time.Time
@@ -80,7 +83,7 @@ func NewTransfers(config Config, host Host) *Transfers {
 		outgoingSlots: make(chan struct{}, maxOutgoingCount),
 		pacer:         newRatePacer(config.BytesPerSecond),
 		restores:      restorePacer{limiter: NewYieldLimiter(config.BytesPerSecond)},
-		incoming:      make(map[uint64]chan incomingChunk),
+		incoming:      make(map[uint64]*incomingTransfer),
 	}
 }
 
