@@ -25,8 +25,8 @@ type chunkStream struct {
 	isComplete bool
 }
 
-func (s *chunkStream) newChunk() []byte {
-	return []byte{getChunkFormatVersion(s.state), 0}
+func (s *chunkStream) startChunk(buffer []byte) []byte {
+	return append(buffer[:0], getChunkFormatVersion(s.state), 0)
 }
 
 func appendChunkEntry(chunk, key, value []byte) []byte {

@@ -162,7 +162,7 @@ func (f *fixture) readChunks(maxBytes int) (chunks [][]byte) {
 	snapshot := f.shard.NewSnapshot()
 	defer snapshot.Close()
 	for {
-		chunk, err := snapshot.NextChunk(maxBytes)
+		chunk, err := snapshot.NextChunk(nil, maxBytes)
 		if errors.Is(err, io.EOF) {
 			return chunks
 		}

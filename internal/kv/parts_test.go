@@ -45,7 +45,7 @@ func TestOversizedEntryIsCommittedInPartsAcrossCrashes(t *testing.T) {
 		f = f.crash()
 		// An earlier release must get the partial entry neither from the disk nor in a snapshot.
 		f.requireStoreFormat(formatVersion3)
-		if _, err := f.shard.NewSnapshot().NextChunk(1); !errors.Is(err, ErrSnapshotRevoked) || f.shard.State().AppliedIndex != 1 {
+		if _, err := f.shard.NewSnapshot().NextChunk(nil, 1); !errors.Is(err, ErrSnapshotRevoked) || f.shard.State().AppliedIndex != 1 {
 			t.Fatalf("error=%v and state=%v, expected no snapshot and the previous index", err, f.shard.State())
 		}
 	}

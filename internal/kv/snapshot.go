@@ -55,12 +55,12 @@ func (sh *Shard) NewSnapshot() *Snapshot {
 func (s *Snapshot) State() *wire.ShardState { return s.state }
 
 // NextChunk returns the next chunk for SnapshotReceiver.Write, or io.EOF after the last one. A chunk
-// exceeds maxBytes by at most one row or record. There is at least one chunk.
-func (s *Snapshot) NextChunk(maxBytes int) ([]byte, error) {
+// exceeds maxBytes by at most one row or record. There is at least one chunk. It overwrites buffer, which may be nil.
+func (s *Snapshot) NextChunk(buffer []byte, maxBytes int) ([]byte, error) {
 	if s.stream.isComplete {
 		return nil, io.EOF
 	}
-	chunk, position := s.stream.newChunk(), s.position
+	chunk, position := s.stream.startChunk(buffer), s.position
 	err := s.visitEntries(&position, maxBytes-chunkHeaderBytes-chunkChecksumBytes, func(key, value []byte) error {
 		chunk = appendChunkEntry(chunk, key, value)
 		return nil

@@ -69,11 +69,11 @@ func TestRevokedSnapshotReturnsNoPartialResult(t *testing.T) {
 	defer snapshot.Close()
 	reader, err := snapshot.NewRangeReader(&wire.OpenRangeRequest{HashRange: f.shard.State().Shard.HashRange})
 	requireNoError(t, err)
-	_, err = snapshot.NextChunk(1)
+	_, err = snapshot.NextChunk(nil, 1)
 	requireNoError(t, err)
 	// RevokeSnapshots does the same.
 	snapshot.snapshot.Close()
-	_, chunkErr := snapshot.NextChunk(1)
+	_, chunkErr := snapshot.NextChunk(nil, 1)
 	_, checksumErr := snapshot.Checksum(t.Context())
 	_, rangeErr := reader.ReadEntries(nil, 1)
 	for method, err := range map[string]error{"NextChunk": chunkErr, "Checksum": checksumErr, "ReadEntries": rangeErr} {
@@ -140,7 +140,7 @@ func FuzzSnapshotChunk(f *testing.F) {
 			t.Fatal("installed a chunk without a checksum")
 		}
 		stream := chunkStream{state: state}
-		err := target.installChunks(state, [][]byte{stream.sealChunk(append(stream.newChunk(), entries...), true)})
+		err := target.installChunks(state, [][]byte{stream.sealChunk(append(stream.startChunk(nil), entries...), true)})
 		if err == nil {
 			target.computeChecksum()
 		} else if IsCorruption(err) || target.countStoredKeys() != 0 {

@@ -271,7 +271,7 @@ func TestClosedStoreReturnsErrClosed(t *testing.T) {
 	f := newFixture(t)
 	requireNoError(t, f.store.Close())
 	_, applyErr := f.commitCommand(f.newCommand())
-	_, snapshotErr := f.shard.NewSnapshot().NextChunk(1)
+	_, snapshotErr := f.shard.NewSnapshot().NextChunk(nil, 1)
 	for _, err := range []error{applyErr, snapshotErr, f.store.Flush(), f.store.Read(nil, testNamespaceID, f.newCalls(newOperation(wire.OpGet, "user", "")), 1)} {
 		if !errors.Is(err, engine.ErrClosed) {
 			t.Errorf("error = %v, expected ErrClosed", err)

@@ -72,6 +72,9 @@ func (t *Transfers) sendChunks(follower Follower, channel *transport.Channel, sn
 
 	envelope, transferID := t.config.Peers.BuildEnvelope(remote.ID), rand.Uint64()
 	var unsent []byte
+	// The window refers to the latest maxWindowCount chunks at most, so the buffer of the one before is free.
+	var buffers [maxWindowCount + 1][]byte
+	var chunkCount int
 	for sequence, wasCongested := uint64(0), true; ; sequence++ {
 		if err := follower.checkMembership(); err != nil {
 			return err
@@ -88,7 +91,10 @@ func (t *Transfers) sendChunks(follower Follower, channel *transport.Channel, sn
 			chunk.State, chunk.ToReplicaId = snapshot.State(), follower.ReplicaID
 		}
 		if len(unsent) == 0 {
-			unsent, err = snapshot.NextChunk(computeChunkBytes(limiter))
+			buffer := &buffers[chunkCount%len(buffers)]
+			chunkCount++
+			*buffer, err = snapshot.NextChunk(*buffer, computeChunkBytes(limiter))
+			unsent = *buffer
 			if chunk.Last = errors.Is(err, io.EOF); err != nil && !chunk.Last {
 				t.HandleReadError(err)
 				return err
