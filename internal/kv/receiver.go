@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/kiwave/kvgate/internal/background"
 	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -35,6 +36,7 @@ type SnapshotReceiver struct {
 	// receivedSegments holds the segments that have a table.
 	receivedSegments map[segment]bool
 	lastKey          []byte
+	slice            background.Slice
 }
 
 // NewSnapshotReceiver starts to receive a snapshot with state. The caller must end with Install or Abort.
@@ -88,6 +90,7 @@ func (r *SnapshotReceiver) Write(chunk []byte) error {
 		}
 		entries, err := r.stream.openChunk(chunk)
 		for err == nil && len(entries) > 0 {
+			r.slice.YieldIfUsedUp()
 			var key, value []byte
 			if key, value, entries, err = cutChunkEntry(entries); err == nil {
 				err = r.addEntry(key, value)

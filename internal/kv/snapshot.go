@@ -29,6 +29,7 @@ type Snapshot struct {
 	err      error
 	stream   chunkStream
 	position snapshotPosition
+	slice    background.Slice
 }
 
 // A snapshotPosition is the progress of a traversal. It pins no memtable or file between steps.
@@ -62,6 +63,7 @@ func (s *Snapshot) NextChunk(buffer []byte, maxBytes int) ([]byte, error) {
 	}
 	chunk, position := s.stream.startChunk(buffer), s.position
 	err := s.visitEntries(&position, maxBytes-chunkHeaderBytes-chunkChecksumBytes, func(key, value []byte) error {
+		s.slice.YieldIfUsedUp()
 		chunk = appendChunkEntry(chunk, key, value)
 		return nil
 	})
@@ -78,13 +80,12 @@ func (s *Snapshot) Checksum(ctx context.Context) (uint64, error) {
 	if err := addStateToChecksum(digest, s.state); err != nil {
 		return 0, err
 	}
-	var slice background.Slice
 	for position := (snapshotPosition{}); !position.isStarted || len(position.segments) > 0; {
 		if err := ctx.Err(); err != nil {
 			return 0, err
 		}
 		err := s.visitEntries(&position, checksumStepBytes, func(key, value []byte) error {
-			slice.YieldIfUsedUp()
+			s.slice.YieldIfUsedUp()
 			return addEntryToChecksum(digest, key, value)
 		})
 		if err != nil {
