@@ -61,6 +61,7 @@ const (
 	RuleNamespaceLifeCycle Rule = EntryVersion5 // A restore loads reserved namespaces, and a command can drop namespaces.
 
 	RuleChecksummedState Rule = EntryVersion5 // A replica's checksum covers every replicated field of the ShardState.
+	RuleIntents          Rule = EntryVersion5 // A prepared Redis program locks its partition until it applies or is cancelled.
 	RuleKeyedRecords     Rule = EntryVersion5 // A request record has a checksum, and keyed digests for its request ID and partition key.
 	RulePurge            Rule = EntryVersion5 // The delete of a partition can also redact its recorded results.
 	RuleOldRowChecksums  Rule = EntryVersion5 // Each replica adds a checksum to the rows that have none.

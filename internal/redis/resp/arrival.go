@@ -43,6 +43,9 @@ type inputTiming struct {
 	queuedAt time.Time
 	// sampledAt is the time of the backlog's latest sample.
 	sampledAt time.Time
+	// hasSeparateCallers is set once an input has had a single command, or a few short ones. A program that generates
+	// a bulk load keeps sending too, but in blocks.
+	hasSeparateCallers bool
 }
 
 // recordArrival precedes the commands of an input.
@@ -56,4 +59,10 @@ func (s *session) recordArrival() {
 	isBehind := s.reader.wasFilled || s.reader.recentBytes >= minSplitBytes && s.input.hasUnreadData()
 	s.pipeline.arrivedAt = s.arrivals.recordRead(now, isBehind)
 	s.pipeline.silentSince = now
+}
+
+// recordCommands follows the parsing of an input, and precedes the execution of its last commands.
+func (s *session) recordCommands() {
+	isSmall := len(s.pending) == 1 && !s.reader.wasFilled || len(s.pending) > 0 && s.reader.recentBytes < minSplitBytes
+	s.hasSeparateCallers = s.hasSeparateCallers || isSmall && !s.reader.hasPartialCommand()
 }

@@ -22,8 +22,8 @@ const (
 // Independent callers that share the connection keep arriving whatever the wait, so their commands must be refused.
 // The zero value has seen no input. See journal/redis-ordering.md.
 type backlogMonitor struct {
-	// sampleCount counts the samples that found new input, and partialCount those of them that ended inside a line.
-	sampleCount, partialCount int
+	// sampleCount counts the samples that found new input.
+	sampleCount int
 	// latestArrivalAt is the earliest time at which the input of the latest of them can have arrived.
 	latestArrivalAt time.Time
 	isBulkLoad      bool
@@ -33,8 +33,8 @@ type backlogMonitor struct {
 type inputSample struct {
 	// arrivedAt is zero if there was none.
 	arrivedAt time.Time
-	// isPartial is set if it ends inside a line, and isTruncated if more remains in the socket.
-	isPartial, isTruncated bool
+	// isTruncated is set if more remains in the socket.
+	isTruncated bool
 }
 
 func (m *backlogMonitor) addSample(sample inputSample) {
@@ -42,11 +42,7 @@ func (m *backlogMonitor) addSample(sample inputSample) {
 		m.sampleCount++
 		m.latestArrivalAt = sample.arrivedAt
 	}
-	if sample.isPartial {
-		m.partialCount++
-	}
-	// A shared connection sends whole commands, and a program that generates a bulk load sends blocks of a fixed size.
-	m.isBulkLoad = m.isBulkLoad || sample.isTruncated || m.sampleCount >= minSampleCount && 2*m.partialCount > m.sampleCount
+	m.isBulkLoad = m.isBulkLoad || sample.isTruncated
 }
 
 // isOverdue reports whether commands that arrived at queuedAt must be refused at now.
@@ -57,7 +53,7 @@ func (m *backlogMonitor) isOverdue(now, queuedAt time.Time, maxWait time.Duratio
 // checkBacklog is pipeline.checkBacklog.
 func (s *session) checkBacklog() *wire.Result {
 	now := time.Now()
-	if s.backlog.isBulkLoad || now.Sub(s.queuedAt) < arrivalPrecision || !s.settings.mayBeShared() {
+	if !s.hasSeparateCallers || s.backlog.isBulkLoad || now.Sub(s.queuedAt) < arrivalPrecision || !s.settings.mayBeShared() {
 		return nil
 	}
 	if now.Sub(s.sampledAt) >= arrivalPrecision {

@@ -39,10 +39,11 @@ func (e *delayingExecutor) StartAction(uint64, int32) ActionExecutor {
 	}
 }
 
+// formatIncrements returns writes whose request IDs give each a round trip of its own.
 func formatIncrements(count int) string {
 	var commands strings.Builder
 	for index := range count {
-		fmt.Fprintf(&commands, "INCR key%d\r\n", index)
+		fmt.Fprintf(&commands, "KVGATE.ONCE id INCR key%d\r\n", index)
 	}
 	return commands.String()
 }
@@ -114,4 +115,19 @@ func TestInvalidClientTimeoutFailsLaterCommands(t *testing.T) {
 func TestScriptRunsWithinClientTimeoutFarBelowTimeout(t *testing.T) {
 	c := newFixture(t, Options{Timeout: time.Minute, ClientTimeout: 10 * time.Second}).dial()
 	c.exchange(incrementScript+"k", ":1")
+}
+
+// The three round trips of a prepared batch share the pipeline's deadline.
+func TestPreparedBatchEndsBeforeClientTimeout(t *testing.T) {
+	const commandCount, clientTimeout = 100, time.Second
+	synctest.Test(t, func(t *testing.T) {
+		server := NewServer(&delayingExecutor{delay: 450 * time.Millisecond}, Options{ClientTimeout: clientTimeout})
+		defer server.Close()
+		c, startedAt := connectThroughPipe(t, server), time.Now()
+		c.send(strings.ReplaceAll(formatIncrements(commandCount), "KVGATE.ONCE id ", ""))
+		c.expectLines(make([]string, commandCount)...)
+		if elapsed := time.Since(startedAt); elapsed >= clientTimeout {
+			t.Errorf("the replies took %s, expected less than client_timeout=%s", elapsed, clientTimeout)
+		}
+	})
 }
