@@ -121,6 +121,8 @@ type ShardState struct {
 	IsCorrupt bool `protobuf:"varint,50,opt,name=is_corrupt,json=isCorrupt,proto3" json:"is_corrupt,omitempty"`
 	// Present while a forced reconfiguration has applied part of the log. The node finishes it before it starts.
 	PendingReconfiguration *ForceReconfiguration `protobuf:"bytes,51,opt,name=pending_reconfiguration,json=pendingReconfiguration,proto3" json:"pending_reconfiguration,omitempty"`
+	// From entry version 5 on. In the order of key_hash, and then of their creation.
+	Intents []*Intent `protobuf:"bytes,180,rep,name=intents,proto3" json:"intents,omitempty"`
 	// From entry version 5 on: the last hour that can have records or results of earlier versions.
 	LastLegacyRecordHour uint32 `protobuf:"varint,120,opt,name=last_legacy_record_hour,json=lastLegacyRecordHour,proto3" json:"last_legacy_record_hour,omitempty"`
 	// From entry version 5 on: the least key of a row that may lack a checksum, or empty if none does. Each replica
@@ -277,6 +279,13 @@ func (x *ShardState) GetPendingReconfiguration() *ForceReconfiguration {
 	return nil
 }
 
+func (x *ShardState) GetIntents() []*Intent {
+	if x != nil {
+		return x.Intents
+	}
+	return nil
+}
+
 func (x *ShardState) GetLastLegacyRecordHour() uint32 {
 	if x != nil {
 		return x.LastLegacyRecordHour
@@ -312,6 +321,111 @@ func (x *ShardState) GetWatchEndMs() uint64 {
 	return 0
 }
 
+// Intent is a prepared Redis program, which locks its partition until a decision in another partition has applied or is fenced.
+type Intent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The HashKey of partition_key.
+	KeyHash      uint64 `protobuf:"fixed64,1,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
+	NamespaceId  uint32 `protobuf:"varint,2,opt,name=namespace_id,json=namespaceId,proto3" json:"namespace_id,omitempty"`
+	PartitionKey []byte `protobuf:"bytes,3,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
+	RequestId    []byte `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The value of the OPERATION_TYPE_REDIS_WRITE to apply. Empty for a read, whose intent only excludes writes.
+	Program []byte `protobuf:"bytes,5,opt,name=program,proto3" json:"program,omitempty"`
+	// The write whose request record is the decision. It is this one for the first intent of a batch.
+	DecisionPartitionKey []byte `protobuf:"bytes,6,opt,name=decision_partition_key,json=decisionPartitionKey,proto3" json:"decision_partition_key,omitempty"`
+	DecisionRequestId    []byte `protobuf:"bytes,7,opt,name=decision_request_id,json=decisionRequestId,proto3" json:"decision_request_id,omitempty"`
+	// That of the namespace, if it has one.
+	ShardKey      *ShardKey `protobuf:"bytes,8,opt,name=shard_key,json=shardKey,proto3" json:"shard_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Intent) Reset() {
+	*x = Intent{}
+	mi := &file_internal_wire_replication_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Intent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Intent) ProtoMessage() {}
+
+func (x *Intent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replication_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Intent.ProtoReflect.Descriptor instead.
+func (*Intent) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Intent) GetKeyHash() uint64 {
+	if x != nil {
+		return x.KeyHash
+	}
+	return 0
+}
+
+func (x *Intent) GetNamespaceId() uint32 {
+	if x != nil {
+		return x.NamespaceId
+	}
+	return 0
+}
+
+func (x *Intent) GetPartitionKey() []byte {
+	if x != nil {
+		return x.PartitionKey
+	}
+	return nil
+}
+
+func (x *Intent) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *Intent) GetProgram() []byte {
+	if x != nil {
+		return x.Program
+	}
+	return nil
+}
+
+func (x *Intent) GetDecisionPartitionKey() []byte {
+	if x != nil {
+		return x.DecisionPartitionKey
+	}
+	return nil
+}
+
+func (x *Intent) GetDecisionRequestId() []byte {
+	if x != nil {
+		return x.DecisionRequestId
+	}
+	return nil
+}
+
+func (x *Intent) GetShardKey() *ShardKey {
+	if x != nil {
+		return x.ShardKey
+	}
+	return nil
+}
+
 // Watch is a Redis key that has not been written since a WATCH.
 type Watch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -327,7 +441,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_wire_replication_proto_msgTypes[2]
+	mi := &file_internal_wire_replication_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +453,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[2]
+	mi := &file_internal_wire_replication_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +466,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Watch) GetPrefixHash() uint64 {
@@ -401,7 +515,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_internal_wire_replication_proto_msgTypes[3]
+	mi := &file_internal_wire_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +527,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[3]
+	mi := &file_internal_wire_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +540,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RestoreState) GetBackupId() uint64 {
@@ -479,7 +593,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_wire_replication_proto_msgTypes[4]
+	mi := &file_internal_wire_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +605,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[4]
+	mi := &file_internal_wire_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +618,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tombstone) GetShardId() uint64 {
@@ -562,7 +676,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_wire_replication_proto_msgTypes[5]
+	mi := &file_internal_wire_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +688,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[5]
+	mi := &file_internal_wire_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +701,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Command) GetTimeMs() uint64 {
@@ -668,7 +782,7 @@ type ConfigurationChange struct {
 
 func (x *ConfigurationChange) Reset() {
 	*x = ConfigurationChange{}
-	mi := &file_internal_wire_replication_proto_msgTypes[6]
+	mi := &file_internal_wire_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +794,7 @@ func (x *ConfigurationChange) String() string {
 func (*ConfigurationChange) ProtoMessage() {}
 
 func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[6]
+	mi := &file_internal_wire_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +807,7 @@ func (x *ConfigurationChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationChange.ProtoReflect.Descriptor instead.
 func (*ConfigurationChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConfigurationChange) GetExpectedConfigIndex() uint64 {
@@ -730,7 +844,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_wire_replication_proto_msgTypes[7]
+	mi := &file_internal_wire_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +856,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[7]
+	mi := &file_internal_wire_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +869,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Envelope) GetClusterId() uint64 {
@@ -844,7 +958,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_wire_replication_proto_msgTypes[8]
+	mi := &file_internal_wire_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +970,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[8]
+	mi := &file_internal_wire_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +983,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Heartbeat) GetEnvelope() *Envelope {
@@ -1080,7 +1194,7 @@ type PeerBatch struct {
 
 func (x *PeerBatch) Reset() {
 	*x = PeerBatch{}
-	mi := &file_internal_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_wire_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1206,7 @@ func (x *PeerBatch) String() string {
 func (*PeerBatch) ProtoMessage() {}
 
 func (x *PeerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[9]
+	mi := &file_internal_wire_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1219,7 @@ func (x *PeerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerBatch.ProtoReflect.Descriptor instead.
 func (*PeerBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerBatch) GetEnvelope() *Envelope {
@@ -1146,7 +1260,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_wire_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1272,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_wire_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1285,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerMessage) GetShardId() uint64 {
@@ -1244,7 +1358,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_wire_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1370,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_wire_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1383,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -1355,7 +1469,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_internal_wire_replication_proto_msgTypes[12]
+	mi := &file_internal_wire_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1481,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[12]
+	mi := &file_internal_wire_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1494,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1423,7 +1537,7 @@ type MinLogPosition struct {
 
 func (x *MinLogPosition) Reset() {
 	*x = MinLogPosition{}
-	mi := &file_internal_wire_replication_proto_msgTypes[13]
+	mi := &file_internal_wire_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1549,7 @@ func (x *MinLogPosition) String() string {
 func (*MinLogPosition) ProtoMessage() {}
 
 func (x *MinLogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[13]
+	mi := &file_internal_wire_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1562,7 @@ func (x *MinLogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MinLogPosition.ProtoReflect.Descriptor instead.
 func (*MinLogPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MinLogPosition) GetTerm() uint64 {
@@ -1481,7 +1595,7 @@ type FloorQuery struct {
 
 func (x *FloorQuery) Reset() {
 	*x = FloorQuery{}
-	mi := &file_internal_wire_replication_proto_msgTypes[14]
+	mi := &file_internal_wire_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1607,7 @@ func (x *FloorQuery) String() string {
 func (*FloorQuery) ProtoMessage() {}
 
 func (x *FloorQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[14]
+	mi := &file_internal_wire_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1620,7 @@ func (x *FloorQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorQuery.ProtoReflect.Descriptor instead.
 func (*FloorQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FloorQuery) GetNonce() uint64 {
@@ -1537,7 +1651,7 @@ type FloorAnswer struct {
 
 func (x *FloorAnswer) Reset() {
 	*x = FloorAnswer{}
-	mi := &file_internal_wire_replication_proto_msgTypes[15]
+	mi := &file_internal_wire_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1663,7 @@ func (x *FloorAnswer) String() string {
 func (*FloorAnswer) ProtoMessage() {}
 
 func (x *FloorAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[15]
+	mi := &file_internal_wire_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1676,7 @@ func (x *FloorAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorAnswer.ProtoReflect.Descriptor instead.
 func (*FloorAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FloorAnswer) GetNonce() uint64 {
@@ -1628,7 +1742,7 @@ type ConfirmTermsRequest struct {
 
 func (x *ConfirmTermsRequest) Reset() {
 	*x = ConfirmTermsRequest{}
-	mi := &file_internal_wire_replication_proto_msgTypes[16]
+	mi := &file_internal_wire_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1754,7 @@ func (x *ConfirmTermsRequest) String() string {
 func (*ConfirmTermsRequest) ProtoMessage() {}
 
 func (x *ConfirmTermsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[16]
+	mi := &file_internal_wire_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1767,7 @@ func (x *ConfirmTermsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTermsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTermsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ConfirmTermsRequest) GetEnvelope() *Envelope {
@@ -1696,7 +1810,7 @@ type ConfirmTermsResponse struct {
 
 func (x *ConfirmTermsResponse) Reset() {
 	*x = ConfirmTermsResponse{}
-	mi := &file_internal_wire_replication_proto_msgTypes[17]
+	mi := &file_internal_wire_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1822,7 @@ func (x *ConfirmTermsResponse) String() string {
 func (*ConfirmTermsResponse) ProtoMessage() {}
 
 func (x *ConfirmTermsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[17]
+	mi := &file_internal_wire_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1835,7 @@ func (x *ConfirmTermsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTermsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmTermsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfirmTermsResponse) GetConfirmed() []bool {
@@ -1759,7 +1873,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replication_proto_msgTypes[18]
+	mi := &file_internal_wire_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1885,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[18]
+	mi := &file_internal_wire_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1898,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotChunk) GetEnvelope() *Envelope {
@@ -1851,7 +1965,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12<\n" +
-	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\xd3\a\n" +
+	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\x81\b\n" +
 	"\n" +
 	"ShardState\x120\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -1873,13 +1987,24 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\awatches\x18\x0e \x03(\v2\x10.kvgate.v1.WatchR\awatches\x12\x1d\n" +
 	"\n" +
 	"is_corrupt\x182 \x01(\bR\tisCorrupt\x12X\n" +
-	"\x17pending_reconfiguration\x183 \x01(\v2\x1f.kvgate.v1.ForceReconfigurationR\x16pendingReconfiguration\x125\n" +
+	"\x17pending_reconfiguration\x183 \x01(\v2\x1f.kvgate.v1.ForceReconfigurationR\x16pendingReconfiguration\x12,\n" +
+	"\aintents\x18\xb4\x01 \x03(\v2\x11.kvgate.v1.IntentR\aintents\x125\n" +
 	"\x17last_legacy_record_hour\x18x \x01(\rR\x14lastLegacyRecordHour\x12.\n" +
 	"\x13row_checksum_cursor\x18y \x01(\fR\x11rowChecksumCursor\x125\n" +
 	"\x16hash_header_namespaces\x18\x82\x01 \x01(\x06R\x14hashHeaderNamespaces\x12*\n" +
 	"\x10watch_namespaces\x18\x83\x01 \x01(\x06R\x0fwatchNamespaces\x12!\n" +
 	"\fwatch_end_ms\x18\x84\x01 \x01(\x04R\n" +
-	"watchEndMs\"\x85\x01\n" +
+	"watchEndMs\"\xbc\x02\n" +
+	"\x06Intent\x12\x19\n" +
+	"\bkey_hash\x18\x01 \x01(\x06R\akeyHash\x12!\n" +
+	"\fnamespace_id\x18\x02 \x01(\rR\vnamespaceId\x12#\n" +
+	"\rpartition_key\x18\x03 \x01(\fR\fpartitionKey\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x04 \x01(\fR\trequestId\x12\x18\n" +
+	"\aprogram\x18\x05 \x01(\fR\aprogram\x124\n" +
+	"\x16decision_partition_key\x18\x06 \x01(\fR\x14decisionPartitionKey\x12.\n" +
+	"\x13decision_request_id\x18\a \x01(\fR\x11decisionRequestId\x120\n" +
+	"\tshard_key\x18\b \x01(\v2\x13.kvgate.v1.ShardKeyR\bshardKey\"\x85\x01\n" +
 	"\x05Watch\x12\x1f\n" +
 	"\vprefix_hash\x18\x01 \x01(\x06R\n" +
 	"prefixHash\x12!\n" +
@@ -2033,77 +2158,81 @@ func file_internal_wire_replication_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replication_proto_rawDescData
 }
 
-var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_wire_replication_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: kvgate.v1.NodeIdentity
 	(*ShardState)(nil),           // 1: kvgate.v1.ShardState
-	(*Watch)(nil),                // 2: kvgate.v1.Watch
-	(*RestoreState)(nil),         // 3: kvgate.v1.RestoreState
-	(*Tombstone)(nil),            // 4: kvgate.v1.Tombstone
-	(*Command)(nil),              // 5: kvgate.v1.Command
-	(*ConfigurationChange)(nil),  // 6: kvgate.v1.ConfigurationChange
-	(*Envelope)(nil),             // 7: kvgate.v1.Envelope
-	(*Heartbeat)(nil),            // 8: kvgate.v1.Heartbeat
-	(*PeerBatch)(nil),            // 9: kvgate.v1.PeerBatch
-	(*PeerMessage)(nil),          // 10: kvgate.v1.PeerMessage
-	(*RaftMessage)(nil),          // 11: kvgate.v1.RaftMessage
-	(*LogEntry)(nil),             // 12: kvgate.v1.LogEntry
-	(*MinLogPosition)(nil),       // 13: kvgate.v1.MinLogPosition
-	(*FloorQuery)(nil),           // 14: kvgate.v1.FloorQuery
-	(*FloorAnswer)(nil),          // 15: kvgate.v1.FloorAnswer
-	(*ConfirmTermsRequest)(nil),  // 16: kvgate.v1.ConfirmTermsRequest
-	(*ConfirmTermsResponse)(nil), // 17: kvgate.v1.ConfirmTermsResponse
-	(*SnapshotChunk)(nil),        // 18: kvgate.v1.SnapshotChunk
-	(*ClusterState)(nil),         // 19: kvgate.v1.ClusterState
-	(*ShardDescriptor)(nil),      // 20: kvgate.v1.ShardDescriptor
-	(*ShardNamespaces)(nil),      // 21: kvgate.v1.ShardNamespaces
-	(*ForceReconfiguration)(nil), // 22: kvgate.v1.ForceReconfiguration
-	(*HashRange)(nil),            // 23: kvgate.v1.HashRange
-	(*LoadPosition)(nil),         // 24: kvgate.v1.LoadPosition
-	(*Request)(nil),              // 25: kvgate.v1.Request
-	(*NamespaceSet)(nil),         // 26: kvgate.v1.NamespaceSet
-	(*Node)(nil),                 // 27: kvgate.v1.Node
-	(NodeCondition)(0),           // 28: kvgate.v1.NodeCondition
+	(*Intent)(nil),               // 2: kvgate.v1.Intent
+	(*Watch)(nil),                // 3: kvgate.v1.Watch
+	(*RestoreState)(nil),         // 4: kvgate.v1.RestoreState
+	(*Tombstone)(nil),            // 5: kvgate.v1.Tombstone
+	(*Command)(nil),              // 6: kvgate.v1.Command
+	(*ConfigurationChange)(nil),  // 7: kvgate.v1.ConfigurationChange
+	(*Envelope)(nil),             // 8: kvgate.v1.Envelope
+	(*Heartbeat)(nil),            // 9: kvgate.v1.Heartbeat
+	(*PeerBatch)(nil),            // 10: kvgate.v1.PeerBatch
+	(*PeerMessage)(nil),          // 11: kvgate.v1.PeerMessage
+	(*RaftMessage)(nil),          // 12: kvgate.v1.RaftMessage
+	(*LogEntry)(nil),             // 13: kvgate.v1.LogEntry
+	(*MinLogPosition)(nil),       // 14: kvgate.v1.MinLogPosition
+	(*FloorQuery)(nil),           // 15: kvgate.v1.FloorQuery
+	(*FloorAnswer)(nil),          // 16: kvgate.v1.FloorAnswer
+	(*ConfirmTermsRequest)(nil),  // 17: kvgate.v1.ConfirmTermsRequest
+	(*ConfirmTermsResponse)(nil), // 18: kvgate.v1.ConfirmTermsResponse
+	(*SnapshotChunk)(nil),        // 19: kvgate.v1.SnapshotChunk
+	(*ClusterState)(nil),         // 20: kvgate.v1.ClusterState
+	(*ShardDescriptor)(nil),      // 21: kvgate.v1.ShardDescriptor
+	(*ShardNamespaces)(nil),      // 22: kvgate.v1.ShardNamespaces
+	(*ForceReconfiguration)(nil), // 23: kvgate.v1.ForceReconfiguration
+	(*ShardKey)(nil),             // 24: kvgate.v1.ShardKey
+	(*HashRange)(nil),            // 25: kvgate.v1.HashRange
+	(*LoadPosition)(nil),         // 26: kvgate.v1.LoadPosition
+	(*Request)(nil),              // 27: kvgate.v1.Request
+	(*NamespaceSet)(nil),         // 28: kvgate.v1.NamespaceSet
+	(*Node)(nil),                 // 29: kvgate.v1.Node
+	(NodeCondition)(0),           // 30: kvgate.v1.NodeCondition
 }
 var file_internal_wire_replication_proto_depIdxs = []int32{
-	19, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
-	20, // 1: kvgate.v1.ShardState.shard:type_name -> kvgate.v1.ShardDescriptor
-	3,  // 2: kvgate.v1.ShardState.restore:type_name -> kvgate.v1.RestoreState
-	21, // 3: kvgate.v1.ShardState.namespaces:type_name -> kvgate.v1.ShardNamespaces
-	2,  // 4: kvgate.v1.ShardState.watches:type_name -> kvgate.v1.Watch
-	22, // 5: kvgate.v1.ShardState.pending_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
-	23, // 6: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
-	24, // 7: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
-	20, // 8: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
-	13, // 9: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.MinLogPosition
-	25, // 10: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
-	26, // 11: kvgate.v1.Command.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
-	20, // 12: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
-	20, // 13: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
-	7,  // 14: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
-	27, // 15: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
-	28, // 16: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
-	28, // 17: kvgate.v1.Heartbeat.reported_condition:type_name -> kvgate.v1.NodeCondition
-	7,  // 18: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
-	10, // 19: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
-	11, // 20: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
-	14, // 21: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
-	15, // 22: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
-	20, // 23: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
-	12, // 24: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
-	13, // 25: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.MinLogPosition
-	20, // 26: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
-	20, // 27: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
-	13, // 28: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
-	13, // 29: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
-	7,  // 30: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
-	7,  // 31: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
-	1,  // 32: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	20, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
+	21, // 1: kvgate.v1.ShardState.shard:type_name -> kvgate.v1.ShardDescriptor
+	4,  // 2: kvgate.v1.ShardState.restore:type_name -> kvgate.v1.RestoreState
+	22, // 3: kvgate.v1.ShardState.namespaces:type_name -> kvgate.v1.ShardNamespaces
+	3,  // 4: kvgate.v1.ShardState.watches:type_name -> kvgate.v1.Watch
+	23, // 5: kvgate.v1.ShardState.pending_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
+	2,  // 6: kvgate.v1.ShardState.intents:type_name -> kvgate.v1.Intent
+	24, // 7: kvgate.v1.Intent.shard_key:type_name -> kvgate.v1.ShardKey
+	25, // 8: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
+	26, // 9: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
+	21, // 10: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
+	14, // 11: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.MinLogPosition
+	27, // 12: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
+	28, // 13: kvgate.v1.Command.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
+	21, // 14: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
+	21, // 15: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
+	8,  // 16: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
+	29, // 17: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
+	30, // 18: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
+	30, // 19: kvgate.v1.Heartbeat.reported_condition:type_name -> kvgate.v1.NodeCondition
+	8,  // 20: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
+	11, // 21: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
+	12, // 22: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
+	15, // 23: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
+	16, // 24: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
+	21, // 25: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
+	13, // 26: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
+	14, // 27: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.MinLogPosition
+	21, // 28: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
+	21, // 29: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
+	14, // 30: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
+	14, // 31: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
+	8,  // 32: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
+	8,  // 33: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
+	1,  // 34: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replication_proto_init() }
@@ -2121,7 +2250,7 @@ func file_internal_wire_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replication_proto_rawDesc), len(file_internal_wire_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
