@@ -2394,6 +2394,10 @@ type SnapshotProgress struct {
 	Queued bool `protobuf:"varint,3,opt,name=queued,proto3" json:"queued,omitempty"`
 	// The snapshots that the follower has installed without catching up since.
 	InstalledCount uint32 `protobuf:"varint,4,opt,name=installed_count,json=installedCount,proto3" json:"installed_count,omitempty"`
+	// The part of the current attempt that has been read, and the mean rate at which it was. Both estimate bytes on disk, as
+	// ShardUsage.size_bytes does. An earlier release leaves them 0.
+	CopiedBytes    uint64 `protobuf:"varint,250,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	BytesPerSecond uint64 `protobuf:"varint,251,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2456,6 +2460,73 @@ func (x *SnapshotProgress) GetInstalledCount() uint32 {
 	return 0
 }
 
+func (x *SnapshotProgress) GetCopiedBytes() uint64 {
+	if x != nil {
+		return x.CopiedBytes
+	}
+	return 0
+}
+
+func (x *SnapshotProgress) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+// RepairProgress estimates, in bytes on disk, the copies that the under-replicated shards with a leader need.
+type RepairProgress struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RemainingBytes uint64                 `protobuf:"varint,1,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	BytesPerSecond uint64                 `protobuf:"varint,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RepairProgress) Reset() {
+	*x = RepairProgress{}
+	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairProgress) ProtoMessage() {}
+
+func (x *RepairProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairProgress.ProtoReflect.Descriptor instead.
+func (*RepairProgress) Descriptor() ([]byte, []int) {
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *RepairProgress) GetRemainingBytes() uint64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
+func (x *RepairProgress) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
 // VersionSample is ShardState.last_version after one log entry. Replicas that differ in it have diverged.
 type VersionSample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2468,7 +2539,7 @@ type VersionSample struct {
 
 func (x *VersionSample) Reset() {
 	*x = VersionSample{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	mi := &file_internal_wire_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2551,7 @@ func (x *VersionSample) String() string {
 func (*VersionSample) ProtoMessage() {}
 
 func (x *VersionSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[27]
+	mi := &file_internal_wire_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2564,7 @@ func (x *VersionSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionSample.ProtoReflect.Descriptor instead.
 func (*VersionSample) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VersionSample) GetIndex() uint64 {
@@ -2538,7 +2609,7 @@ type ShardUsage struct {
 
 func (x *ShardUsage) Reset() {
 	*x = ShardUsage{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[28]
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2621,7 @@ func (x *ShardUsage) String() string {
 func (*ShardUsage) ProtoMessage() {}
 
 func (x *ShardUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[28]
+	mi := &file_internal_wire_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2634,7 @@ func (x *ShardUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardUsage.ProtoReflect.Descriptor instead.
 func (*ShardUsage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{28}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardUsage) GetSizeBytes() uint64 {
@@ -2629,7 +2700,7 @@ type ShardKeyUsage struct {
 
 func (x *ShardKeyUsage) Reset() {
 	*x = ShardKeyUsage{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2712,7 @@ func (x *ShardKeyUsage) String() string {
 func (*ShardKeyUsage) ProtoMessage() {}
 
 func (x *ShardKeyUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[29]
+	mi := &file_internal_wire_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2725,7 @@ func (x *ShardKeyUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardKeyUsage.ProtoReflect.Descriptor instead.
 func (*ShardKeyUsage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{29}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShardKeyUsage) GetNamespaceId() uint32 {
@@ -2697,7 +2768,7 @@ type OversizedShardKey struct {
 
 func (x *OversizedShardKey) Reset() {
 	*x = OversizedShardKey{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2780,7 @@ func (x *OversizedShardKey) String() string {
 func (*OversizedShardKey) ProtoMessage() {}
 
 func (x *OversizedShardKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[30]
+	mi := &file_internal_wire_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2793,7 @@ func (x *OversizedShardKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OversizedShardKey.ProtoReflect.Descriptor instead.
 func (*OversizedShardKey) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{30}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OversizedShardKey) GetShardId() uint64 {
@@ -2758,7 +2829,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2770,7 +2841,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[31]
+	mi := &file_internal_wire_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2783,7 +2854,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{31}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BootstrapRequest) GetState() *ClusterState {
@@ -2825,7 +2896,7 @@ type ShardAdminRequest struct {
 
 func (x *ShardAdminRequest) Reset() {
 	*x = ShardAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[32]
+	mi := &file_internal_wire_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2908,7 @@ func (x *ShardAdminRequest) String() string {
 func (*ShardAdminRequest) ProtoMessage() {}
 
 func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[32]
+	mi := &file_internal_wire_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +2921,7 @@ func (x *ShardAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardAdminRequest.ProtoReflect.Descriptor instead.
 func (*ShardAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{32}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShardAdminRequest) GetNodeId() uint64 {
@@ -3043,7 +3114,7 @@ type SplitShard struct {
 
 func (x *SplitShard) Reset() {
 	*x = SplitShard{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[33]
+	mi := &file_internal_wire_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3126,7 @@ func (x *SplitShard) String() string {
 func (*SplitShard) ProtoMessage() {}
 
 func (x *SplitShard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[33]
+	mi := &file_internal_wire_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3139,7 @@ func (x *SplitShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitShard.ProtoReflect.Descriptor instead.
 func (*SplitShard) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{33}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SplitShard) GetConfigIndex() uint64 {
@@ -3108,7 +3179,7 @@ type ChangeReplicas struct {
 
 func (x *ChangeReplicas) Reset() {
 	*x = ChangeReplicas{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[34]
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3191,7 @@ func (x *ChangeReplicas) String() string {
 func (*ChangeReplicas) ProtoMessage() {}
 
 func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[34]
+	mi := &file_internal_wire_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3204,7 @@ func (x *ChangeReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicas.ProtoReflect.Descriptor instead.
 func (*ChangeReplicas) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{34}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ChangeReplicas) GetConfigIndex() uint64 {
@@ -3196,7 +3267,7 @@ type TrustSurvivors struct {
 
 func (x *TrustSurvivors) Reset() {
 	*x = TrustSurvivors{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3279,7 @@ func (x *TrustSurvivors) String() string {
 func (*TrustSurvivors) ProtoMessage() {}
 
 func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[35]
+	mi := &file_internal_wire_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3292,7 @@ func (x *TrustSurvivors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustSurvivors.ProtoReflect.Descriptor instead.
 func (*TrustSurvivors) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{35}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TrustSurvivors) GetLostNodeIds() []uint64 {
@@ -3256,7 +3327,7 @@ type ForceReconfiguration struct {
 
 func (x *ForceReconfiguration) Reset() {
 	*x = ForceReconfiguration{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[36]
+	mi := &file_internal_wire_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3339,7 @@ func (x *ForceReconfiguration) String() string {
 func (*ForceReconfiguration) ProtoMessage() {}
 
 func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[36]
+	mi := &file_internal_wire_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3352,7 @@ func (x *ForceReconfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForceReconfiguration.ProtoReflect.Descriptor instead.
 func (*ForceReconfiguration) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{36}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ForceReconfiguration) GetLostNodeIds() []uint64 {
@@ -3333,7 +3404,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[37]
+	mi := &file_internal_wire_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3345,7 +3416,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[37]
+	mi := &file_internal_wire_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3358,7 +3429,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{37}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AdminResponse) GetCode() Code {
@@ -3401,7 +3472,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[38]
+	mi := &file_internal_wire_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3413,7 +3484,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[38]
+	mi := &file_internal_wire_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3426,7 +3497,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{38}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *JoinRequest) GetNode() *Node {
@@ -3469,7 +3540,7 @@ type ClusterAdminRequest struct {
 
 func (x *ClusterAdminRequest) Reset() {
 	*x = ClusterAdminRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[39]
+	mi := &file_internal_wire_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3552,7 @@ func (x *ClusterAdminRequest) String() string {
 func (*ClusterAdminRequest) ProtoMessage() {}
 
 func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[39]
+	mi := &file_internal_wire_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3565,7 @@ func (x *ClusterAdminRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterAdminRequest.ProtoReflect.Descriptor instead.
 func (*ClusterAdminRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{39}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ClusterAdminRequest) GetAction() isClusterAdminRequest_Action {
@@ -3684,7 +3755,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[40]
+	mi := &file_internal_wire_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3696,7 +3767,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[40]
+	mi := &file_internal_wire_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3709,7 +3780,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{40}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RelayRequest) GetAddress() string {
@@ -3785,7 +3856,7 @@ type DismissGateways struct {
 
 func (x *DismissGateways) Reset() {
 	*x = DismissGateways{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[41]
+	mi := &file_internal_wire_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3797,7 +3868,7 @@ func (x *DismissGateways) String() string {
 func (*DismissGateways) ProtoMessage() {}
 
 func (x *DismissGateways) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[41]
+	mi := &file_internal_wire_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3810,7 +3881,7 @@ func (x *DismissGateways) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissGateways.ProtoReflect.Descriptor instead.
 func (*DismissGateways) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{41}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DismissGateways) GetAddresses() []string {
@@ -3828,7 +3899,7 @@ type ClusterStatusRequest struct {
 
 func (x *ClusterStatusRequest) Reset() {
 	*x = ClusterStatusRequest{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[42]
+	mi := &file_internal_wire_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3840,7 +3911,7 @@ func (x *ClusterStatusRequest) String() string {
 func (*ClusterStatusRequest) ProtoMessage() {}
 
 func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[42]
+	mi := &file_internal_wire_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3853,7 +3924,7 @@ func (x *ClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*ClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{42}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 type ClusterStatus struct {
@@ -3884,13 +3955,15 @@ type ClusterStatus struct {
 	ClockConflicts []string `protobuf:"bytes,82,rep,name=clock_conflicts,json=clockConflicts,proto3" json:"clock_conflicts,omitempty"`
 	// In the order of shards.
 	OversizedShardKeys []*OversizedShardKey `protobuf:"bytes,220,rep,name=oversized_shard_keys,json=oversizedShardKeys,proto3" json:"oversized_shard_keys,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Absent unless a snapshot of an under-replicated shard is being sent.
+	Repair        *RepairProgress `protobuf:"bytes,250,opt,name=repair,proto3" json:"repair,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[43]
+	mi := &file_internal_wire_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3902,7 +3975,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[43]
+	mi := &file_internal_wire_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3915,7 +3988,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{43}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ClusterStatus) GetError() string {
@@ -4030,6 +4103,13 @@ func (x *ClusterStatus) GetOversizedShardKeys() []*OversizedShardKey {
 	return nil
 }
 
+func (x *ClusterStatus) GetRepair() *RepairProgress {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
 type ShardSummary struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	ShardId  uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -4046,7 +4126,7 @@ type ShardSummary struct {
 
 func (x *ShardSummary) Reset() {
 	*x = ShardSummary{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[44]
+	mi := &file_internal_wire_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4058,7 +4138,7 @@ func (x *ShardSummary) String() string {
 func (*ShardSummary) ProtoMessage() {}
 
 func (x *ShardSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[44]
+	mi := &file_internal_wire_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4071,7 +4151,7 @@ func (x *ShardSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardSummary.ProtoReflect.Descriptor instead.
 func (*ShardSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{44}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ShardSummary) GetShardId() uint64 {
@@ -4127,7 +4207,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[45]
+	mi := &file_internal_wire_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4139,7 +4219,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[45]
+	mi := &file_internal_wire_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4152,7 +4232,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{45}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NodeStatus) GetNode() *Node {
@@ -4222,7 +4302,7 @@ type ShardProblem struct {
 
 func (x *ShardProblem) Reset() {
 	*x = ShardProblem{}
-	mi := &file_internal_wire_cluster_proto_msgTypes[46]
+	mi := &file_internal_wire_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4234,7 +4314,7 @@ func (x *ShardProblem) String() string {
 func (*ShardProblem) ProtoMessage() {}
 
 func (x *ShardProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_cluster_proto_msgTypes[46]
+	mi := &file_internal_wire_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4247,7 +4327,7 @@ func (x *ShardProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProblem.ProtoReflect.Descriptor instead.
 func (*ShardProblem) Descriptor() ([]byte, []int) {
-	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{46}
+	return file_internal_wire_cluster_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ShardProblem) GetShardId() uint64 {
@@ -4470,13 +4550,18 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x05usage\x18\x19 \x01(\v2\x15.kvgate.v1.ShardUsageR\x05usage\x12A\n" +
 	"\x0frefusal_reasons\x182 \x03(\x0e2\x18.kvgate.v1.RefusalReasonR\x0erefusalReasons\x129\n" +
 	"\tsnapshots\x18P \x03(\v2\x1b.kvgate.v1.SnapshotProgressR\tsnapshots\x12$\n" +
-	"\rentry_version\x18\xdc\x01 \x01(\rR\fentryVersion\"\x98\x01\n" +
+	"\rentry_version\x18\xdc\x01 \x01(\rR\fentryVersion\"\xe7\x01\n" +
 	"\x10SnapshotProgress\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12$\n" +
 	"\x0emax_sent_bytes\x18\x02 \x01(\x04R\fmaxSentBytes\x12\x16\n" +
 	"\x06queued\x18\x03 \x01(\bR\x06queued\x12'\n" +
-	"\x0finstalled_count\x18\x04 \x01(\rR\x0einstalledCount\"\\\n" +
+	"\x0finstalled_count\x18\x04 \x01(\rR\x0einstalledCount\x12\"\n" +
+	"\fcopied_bytes\x18\xfa\x01 \x01(\x04R\vcopiedBytes\x12)\n" +
+	"\x10bytes_per_second\x18\xfb\x01 \x01(\x04R\x0ebytesPerSecond\"c\n" +
+	"\x0eRepairProgress\x12'\n" +
+	"\x0fremaining_bytes\x18\x01 \x01(\x04R\x0eremainingBytes\x12(\n" +
+	"\x10bytes_per_second\x18\x02 \x01(\x04R\x0ebytesPerSecond\"\\\n" +
 	"\rVersionSample\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -4583,7 +4668,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\arequest\"/\n" +
 	"\x0fDismissGateways\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"\x16\n" +
-	"\x14ClusterStatusRequest\"\xfc\x05\n" +
+	"\x14ClusterStatusRequest\"\xb0\x06\n" +
 	"\rClusterStatus\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -4602,7 +4687,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\rreporter_name\x18P \x01(\tR\freporterName\x12&\n" +
 	"\x0fmay_be_outdated\x18Q \x01(\bR\rmayBeOutdated\x12'\n" +
 	"\x0fclock_conflicts\x18R \x03(\tR\x0eclockConflicts\x12O\n" +
-	"\x14oversized_shard_keys\x18\xdc\x01 \x03(\v2\x1c.kvgate.v1.OversizedShardKeyR\x12oversizedShardKeys\"\xb7\x01\n" +
+	"\x14oversized_shard_keys\x18\xdc\x01 \x03(\v2\x1c.kvgate.v1.OversizedShardKeyR\x12oversizedShardKeys\x122\n" +
+	"\x06repair\x18\xfa\x01 \x01(\v2\x19.kvgate.v1.RepairProgressR\x06repair\"\xb7\x01\n" +
 	"\fShardSummary\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12$\n" +
@@ -4649,7 +4735,7 @@ func file_internal_wire_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_internal_wire_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_internal_wire_cluster_proto_goTypes = []any{
 	(NodeState)(0),                    // 0: kvgate.v1.NodeState
 	(ReplicaRole)(0),                  // 1: kvgate.v1.ReplicaRole
@@ -4680,34 +4766,35 @@ var file_internal_wire_cluster_proto_goTypes = []any{
 	(*PeerReport)(nil),                // 26: kvgate.v1.PeerReport
 	(*ReplicaReport)(nil),             // 27: kvgate.v1.ReplicaReport
 	(*SnapshotProgress)(nil),          // 28: kvgate.v1.SnapshotProgress
-	(*VersionSample)(nil),             // 29: kvgate.v1.VersionSample
-	(*ShardUsage)(nil),                // 30: kvgate.v1.ShardUsage
-	(*ShardKeyUsage)(nil),             // 31: kvgate.v1.ShardKeyUsage
-	(*OversizedShardKey)(nil),         // 32: kvgate.v1.OversizedShardKey
-	(*BootstrapRequest)(nil),          // 33: kvgate.v1.BootstrapRequest
-	(*ShardAdminRequest)(nil),         // 34: kvgate.v1.ShardAdminRequest
-	(*SplitShard)(nil),                // 35: kvgate.v1.SplitShard
-	(*ChangeReplicas)(nil),            // 36: kvgate.v1.ChangeReplicas
-	(*TrustSurvivors)(nil),            // 37: kvgate.v1.TrustSurvivors
-	(*ForceReconfiguration)(nil),      // 38: kvgate.v1.ForceReconfiguration
-	(*AdminResponse)(nil),             // 39: kvgate.v1.AdminResponse
-	(*JoinRequest)(nil),               // 40: kvgate.v1.JoinRequest
-	(*ClusterAdminRequest)(nil),       // 41: kvgate.v1.ClusterAdminRequest
-	(*RelayRequest)(nil),              // 42: kvgate.v1.RelayRequest
-	(*DismissGateways)(nil),           // 43: kvgate.v1.DismissGateways
-	(*ClusterStatusRequest)(nil),      // 44: kvgate.v1.ClusterStatusRequest
-	(*ClusterStatus)(nil),             // 45: kvgate.v1.ClusterStatus
-	(*ShardSummary)(nil),              // 46: kvgate.v1.ShardSummary
-	(*NodeStatus)(nil),                // 47: kvgate.v1.NodeStatus
-	(*ShardProblem)(nil),              // 48: kvgate.v1.ShardProblem
-	(*NamespaceSet)(nil),              // 49: kvgate.v1.NamespaceSet
-	(*ShardKey)(nil),                  // 50: kvgate.v1.ShardKey
-	(*HashRange)(nil),                 // 51: kvgate.v1.HashRange
-	(*ShardLeader)(nil),               // 52: kvgate.v1.ShardLeader
-	(NodeCondition)(0),                // 53: kvgate.v1.NodeCondition
-	(RefusalReason)(0),                // 54: kvgate.v1.RefusalReason
-	(Code)(0),                         // 55: kvgate.v1.Code
-	(*Refusal)(nil),                   // 56: kvgate.v1.Refusal
+	(*RepairProgress)(nil),            // 29: kvgate.v1.RepairProgress
+	(*VersionSample)(nil),             // 30: kvgate.v1.VersionSample
+	(*ShardUsage)(nil),                // 31: kvgate.v1.ShardUsage
+	(*ShardKeyUsage)(nil),             // 32: kvgate.v1.ShardKeyUsage
+	(*OversizedShardKey)(nil),         // 33: kvgate.v1.OversizedShardKey
+	(*BootstrapRequest)(nil),          // 34: kvgate.v1.BootstrapRequest
+	(*ShardAdminRequest)(nil),         // 35: kvgate.v1.ShardAdminRequest
+	(*SplitShard)(nil),                // 36: kvgate.v1.SplitShard
+	(*ChangeReplicas)(nil),            // 37: kvgate.v1.ChangeReplicas
+	(*TrustSurvivors)(nil),            // 38: kvgate.v1.TrustSurvivors
+	(*ForceReconfiguration)(nil),      // 39: kvgate.v1.ForceReconfiguration
+	(*AdminResponse)(nil),             // 40: kvgate.v1.AdminResponse
+	(*JoinRequest)(nil),               // 41: kvgate.v1.JoinRequest
+	(*ClusterAdminRequest)(nil),       // 42: kvgate.v1.ClusterAdminRequest
+	(*RelayRequest)(nil),              // 43: kvgate.v1.RelayRequest
+	(*DismissGateways)(nil),           // 44: kvgate.v1.DismissGateways
+	(*ClusterStatusRequest)(nil),      // 45: kvgate.v1.ClusterStatusRequest
+	(*ClusterStatus)(nil),             // 46: kvgate.v1.ClusterStatus
+	(*ShardSummary)(nil),              // 47: kvgate.v1.ShardSummary
+	(*NodeStatus)(nil),                // 48: kvgate.v1.NodeStatus
+	(*ShardProblem)(nil),              // 49: kvgate.v1.ShardProblem
+	(*NamespaceSet)(nil),              // 50: kvgate.v1.NamespaceSet
+	(*ShardKey)(nil),                  // 51: kvgate.v1.ShardKey
+	(*HashRange)(nil),                 // 52: kvgate.v1.HashRange
+	(*ShardLeader)(nil),               // 53: kvgate.v1.ShardLeader
+	(NodeCondition)(0),                // 54: kvgate.v1.NodeCondition
+	(RefusalReason)(0),                // 55: kvgate.v1.RefusalReason
+	(Code)(0),                         // 56: kvgate.v1.Code
+	(*Refusal)(nil),                   // 57: kvgate.v1.Refusal
 }
 var file_internal_wire_cluster_proto_depIdxs = []int32{
 	5,  // 0: kvgate.v1.ClusterState.nodes:type_name -> kvgate.v1.Node
@@ -4721,65 +4808,66 @@ var file_internal_wire_cluster_proto_depIdxs = []int32{
 	10, // 8: kvgate.v1.ClusterConfig.connections:type_name -> kvgate.v1.ConnectionCaps
 	11, // 9: kvgate.v1.ClusterConfig.shards:type_name -> kvgate.v1.ShardLimits
 	12, // 10: kvgate.v1.ClusterConfig.access:type_name -> kvgate.v1.AccessPolicy
-	49, // 11: kvgate.v1.ClusterConfig.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
+	50, // 11: kvgate.v1.ClusterConfig.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
 	7,  // 12: kvgate.v1.ClusterConfig.restores:type_name -> kvgate.v1.NamespaceRestore
 	8,  // 13: kvgate.v1.NamespaceRestore.namespaces:type_name -> kvgate.v1.RestoredNamespace
-	49, // 14: kvgate.v1.NamespaceRestore.replaced_namespaces:type_name -> kvgate.v1.NamespaceSet
+	50, // 14: kvgate.v1.NamespaceRestore.replaced_namespaces:type_name -> kvgate.v1.NamespaceSet
 	15, // 15: kvgate.v1.RestoredNamespace.namespace:type_name -> kvgate.v1.Namespace
 	7,  // 16: kvgate.v1.NamespaceChange.reserve:type_name -> kvgate.v1.NamespaceRestore
 	13, // 17: kvgate.v1.AccessPolicy.tokens:type_name -> kvgate.v1.Token
 	14, // 18: kvgate.v1.AccessPolicy.revoked_certificates:type_name -> kvgate.v1.RevokedCertificate
-	50, // 19: kvgate.v1.Namespace.shard_key:type_name -> kvgate.v1.ShardKey
+	51, // 19: kvgate.v1.Namespace.shard_key:type_name -> kvgate.v1.ShardKey
 	1,  // 20: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
-	51, // 21: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
+	52, // 21: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
 	17, // 22: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
 	19, // 23: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
 	18, // 24: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
 	2,  // 25: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
-	52, // 26: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
+	53, // 26: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
 	5,  // 27: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
 	27, // 28: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
 	26, // 29: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
-	53, // 30: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
-	53, // 31: kvgate.v1.PeerReport.reported_condition:type_name -> kvgate.v1.NodeCondition
+	54, // 30: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
+	54, // 31: kvgate.v1.PeerReport.reported_condition:type_name -> kvgate.v1.NodeCondition
 	18, // 32: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
-	29, // 33: kvgate.v1.ReplicaReport.version_samples:type_name -> kvgate.v1.VersionSample
-	30, // 34: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
-	54, // 35: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
+	30, // 33: kvgate.v1.ReplicaReport.version_samples:type_name -> kvgate.v1.VersionSample
+	31, // 34: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
+	55, // 35: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
 	28, // 36: kvgate.v1.ReplicaReport.snapshots:type_name -> kvgate.v1.SnapshotProgress
-	31, // 37: kvgate.v1.ShardUsage.largest_shard_key:type_name -> kvgate.v1.ShardKeyUsage
-	31, // 38: kvgate.v1.ShardUsage.busiest_shard_key:type_name -> kvgate.v1.ShardKeyUsage
-	31, // 39: kvgate.v1.OversizedShardKey.usage:type_name -> kvgate.v1.ShardKeyUsage
+	32, // 37: kvgate.v1.ShardUsage.largest_shard_key:type_name -> kvgate.v1.ShardKeyUsage
+	32, // 38: kvgate.v1.ShardUsage.busiest_shard_key:type_name -> kvgate.v1.ShardKeyUsage
+	32, // 39: kvgate.v1.OversizedShardKey.usage:type_name -> kvgate.v1.ShardKeyUsage
 	2,  // 40: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
-	36, // 41: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
+	37, // 41: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
 	18, // 42: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
-	37, // 43: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
-	38, // 44: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
-	35, // 45: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
+	38, // 43: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
+	39, // 44: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
+	36, // 45: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
 	18, // 46: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
-	55, // 47: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
+	56, // 47: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
 	2,  // 48: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
 	5,  // 49: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
 	6,  // 50: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
 	12, // 51: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
-	43, // 52: kvgate.v1.ClusterAdminRequest.dismiss_gateways:type_name -> kvgate.v1.DismissGateways
+	44, // 52: kvgate.v1.ClusterAdminRequest.dismiss_gateways:type_name -> kvgate.v1.DismissGateways
 	9,  // 53: kvgate.v1.ClusterAdminRequest.change_namespaces:type_name -> kvgate.v1.NamespaceChange
 	24, // 54: kvgate.v1.RelayRequest.node_report:type_name -> kvgate.v1.NodeReportRequest
-	34, // 55: kvgate.v1.RelayRequest.shard_admin:type_name -> kvgate.v1.ShardAdminRequest
+	35, // 55: kvgate.v1.RelayRequest.shard_admin:type_name -> kvgate.v1.ShardAdminRequest
 	2,  // 56: kvgate.v1.RelayRequest.push_cluster_state:type_name -> kvgate.v1.ClusterState
-	47, // 57: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
-	48, // 58: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
-	46, // 59: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
-	56, // 60: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
+	48, // 57: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
+	49, // 58: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
+	47, // 59: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
+	57, // 60: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
 	3,  // 61: kvgate.v1.ClusterStatus.lost_gateways:type_name -> kvgate.v1.KnownGateway
-	32, // 62: kvgate.v1.ClusterStatus.oversized_shard_keys:type_name -> kvgate.v1.OversizedShardKey
-	5,  // 63: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
-	53, // 64: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	33, // 62: kvgate.v1.ClusterStatus.oversized_shard_keys:type_name -> kvgate.v1.OversizedShardKey
+	29, // 63: kvgate.v1.ClusterStatus.repair:type_name -> kvgate.v1.RepairProgress
+	5,  // 64: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
+	54, // 65: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_cluster_proto_init() }
@@ -4798,7 +4886,7 @@ func file_internal_wire_cluster_proto_init() {
 		(*NamespaceChange_DiscardRestoreId)(nil),
 		(*NamespaceChange_DropNamespaceId)(nil),
 	}
-	file_internal_wire_cluster_proto_msgTypes[32].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[33].OneofWrappers = []any{
 		(*ShardAdminRequest_ChangeReplicas)(nil),
 		(*ShardAdminRequest_TransferLeadershipTo)(nil),
 		(*ShardAdminRequest_ComputeChecksum)(nil),
@@ -4809,7 +4897,7 @@ func file_internal_wire_cluster_proto_init() {
 		(*ShardAdminRequest_MarkCorrupt)(nil),
 		(*ShardAdminRequest_MinLastVersion)(nil),
 	}
-	file_internal_wire_cluster_proto_msgTypes[39].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[40].OneofWrappers = []any{
 		(*ClusterAdminRequest_DrainNode)(nil),
 		(*ClusterAdminRequest_UndrainNode)(nil),
 		(*ClusterAdminRequest_RemoveNode)(nil),
@@ -4820,7 +4908,7 @@ func file_internal_wire_cluster_proto_init() {
 		(*ClusterAdminRequest_ChangeNamespaces)(nil),
 		(*ClusterAdminRequest_RecordBackupUnixMs)(nil),
 	}
-	file_internal_wire_cluster_proto_msgTypes[40].OneofWrappers = []any{
+	file_internal_wire_cluster_proto_msgTypes[41].OneofWrappers = []any{
 		(*RelayRequest_NodeReport)(nil),
 		(*RelayRequest_ShardAdmin)(nil),
 		(*RelayRequest_PushClusterState)(nil),
@@ -4831,7 +4919,7 @@ func file_internal_wire_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_cluster_proto_rawDesc), len(file_internal_wire_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
