@@ -26,6 +26,8 @@ type Status struct {
 	// ClockConflicts describes the voters that would refuse writes with a TTL after the stop of another node.
 	ClockConflicts     []string            `json:"clock_conflicts,omitempty"`
 	OversizedShardKeys []OversizedShardKey `json:"oversized_shard_keys,omitempty"`
+	// Repair is nil unless an under-replicated shard is being copied.
+	Repair *RepairProgress `json:"repair,omitempty"`
 	// Reporter is the storage node that collected the status. An earlier release leaves it empty.
 	Reporter string `json:"reporter,omitempty"`
 	// MayBeOutdated means that Reporter could not confirm that its cluster state is the current one.
@@ -93,6 +95,7 @@ func NewStatus(status *wire.ClusterStatus) Status {
 		Gateways:                  append([]string{}, status.GatewayAddresses...),
 		ClockConflicts:            status.ClockConflicts,
 		OversizedShardKeys:        convertOversizedShardKeys(status.OversizedShardKeys),
+		Repair:                    convertRepairProgress(status.Repair),
 		Reporter:                  status.ReporterName,
 		MayBeOutdated:             status.MayBeOutdated,
 	}

@@ -147,6 +147,10 @@ func formatStatus(status admin.Status) string {
 			node.State, node.Live, node.ReplicaCount, node.LeaderCount, diskFree)
 	}
 	_ = table.Flush() // A strings.Builder does not fail.
+	if repair := status.Repair; repair != nil {
+		fmt.Fprintf(&text, "\nRepair: %s left at %s/s, about %s.", formatBytes(float64(repair.RemainingBytes)),
+			formatBytes(float64(repair.BytesPerSecond)), time.Duration(repair.RemainingSeconds)*time.Second)
+	}
 	for index, problem := range status.Problems {
 		if index == maxPrintedProblemCount {
 			fmt.Fprintf(&text, "\n%d more problems are listed by --output json.", len(status.Problems)-index)

@@ -74,6 +74,26 @@ func (s *Snapshot) NextChunk(buffer []byte, maxBytes int) ([]byte, error) {
 	return s.stream.sealChunk(chunk, len(position.segments) == 0), nil
 }
 
+// EstimateRemainingBytes returns the size on disk of the keys that follow the latest chunk. It omits the memtables.
+func (s *Snapshot) EstimateRemainingBytes() (sizeBytes uint64, err error) {
+	if err := s.store.engine.Acquire(); err != nil {
+		return 0, err
+	}
+	defer s.store.engine.Release()
+	for index, current := range s.position.segments {
+		lower, upper := current.getBounds(s.state.Shard.HashRange)
+		if index == 0 && s.position.nextKey != nil {
+			lower = s.position.nextKey
+		}
+		segmentBytes, err := s.store.db.EstimateDiskUsage(lower, upper)
+		if err != nil {
+			return 0, err
+		}
+		sizeBytes += segmentBytes
+	}
+	return sizeBytes, nil
+}
+
 // Checksum returns a hash of the logical content, which is equal on all replicas at one applied index.
 func (s *Snapshot) Checksum(ctx context.Context) (uint64, error) {
 	digest := xxhash.New()

@@ -78,6 +78,7 @@ func SummarizeStatus(view *ClusterView) *wire.ClusterStatus {
 	}
 	status.Refusals, status.ClockConflicts = listRefusals(view), listClockConflicts(view)
 	status.OversizedShardKeys = listOversizedShardKeys(view)
+	status.Repair = estimateRepair(view)
 	status.Nodes = slices.DeleteFunc(status.Nodes, func(node *wire.NodeStatus) bool {
 		return IsOutOfUse(node) && node.ReplicaCount == 0 && !isAwaited[node.Node.Id]
 	})
@@ -224,7 +225,7 @@ func describeReplica(view *ClusterView, shard *ShardView, replica *ReplicaView) 
 	case shard.Leader != nil && !shard.isInSync(replica) && replica.Node.Report.DiskFull:
 		return "is catching up on a full disk"
 	case shard.Leader != nil && !shard.isInSync(replica):
-		return "is catching up" + describeRepeatedSnapshot(shard, replica)
+		return "is catching up" + describeRepeatedSnapshot(shard, replica) + describeSnapshotProgress(shard, replica)
 	case replica.Node.Report.DiskExhausted:
 		return "has an exhausted disk"
 	case shard.isHiddenFullDisk(replica):

@@ -69,6 +69,7 @@ func (t *Transfers) sendChunks(follower Follower, channel *transport.Channel, sn
 		t.config.SentBytes.Add(float64(len(chunk.Data)))
 	}
 	defer window.cancelCalls()
+	defer follower.Progress.attempt.Store(nil)
 
 	envelope, transferID := t.config.Peers.BuildEnvelope(remote.ID), rand.Uint64()
 	var unsent []byte
@@ -94,7 +95,9 @@ func (t *Transfers) sendChunks(follower Follower, channel *transport.Channel, sn
 			buffer := &buffers[chunkCount%len(buffers)]
 			chunkCount++
 			*buffer, err = snapshot.NextChunk(*buffer, computeChunkBytes(limiter))
-			unsent = *buffer
+			if unsent = *buffer; err == nil {
+				err = follower.Progress.observePosition(snapshot)
+			}
 			if chunk.Last = errors.Is(err, io.EOF); err != nil && !chunk.Last {
 				t.HandleReadError(err)
 				return err

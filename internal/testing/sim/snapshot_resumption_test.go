@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"math/rand/v2"
+	"errors"
 	"maps"
 	"sync/atomic"
 	"testing"
@@ -72,4 +73,25 @@ func TestSnapshotKeepsSeveralMessagesInFlight(t *testing.T) {
 			t.Errorf("message_count=%d in one round trip, expected %d", maxCount, expectedCount)
 		}
 	}, disableController, func(_ string, config *node.StorageConfig) { config.SnapshotBytesPerSecond = 16 << 20 })
+}
+
+func TestRebuildSurvivesCrashesOfEitherEnd(t *testing.T) {
+	runScenario(t, sim.Options{ShardCount: 4}, func(t *testing.T, s *scenario) {
+		s.putValues(256, 16<<10, 0)
+		s.RestartWithEmptyDisk("s2")
+		for _, name := range []string{"s2", "s0", "s2", "s1"} {
+			s.WaitUntil(recoveryTimeout, func() error {
+				if s.sumFileBytes("s2", sim.DataDirectory+"/node/state/incoming") == 0 {
+					return errors.New("s2 has written no part of a snapshot")
+				}
+				return nil
+			})
+			s.Crash(name)
+			s.Restart(name)
+			time.Sleep(time.Second)
+		}
+		s.WaitHealthy(time.Minute)
+		s.CompareChecksums()
+		s.verifyValues()
+	}, func(_ string, config *node.StorageConfig) { config.SnapshotBytesPerSecond = 256 << 10 })
 }
