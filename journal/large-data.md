@@ -73,6 +73,8 @@ should try this again, counting only the reads that block.
 
 ## Rebuild
 
+The ceiling and the ramp described here were replaced later (repair-speed.md).
+
 A snapshot ran at 128 MiB/s per sender, or at 16 MiB/s for 1 s after the request queue's delay exceeded 5 ms. That delay stayed near 1 ms while latency rose,
 because the cost is spread over CPU, the link and the disk. The new node used about 1 core per 100 MB/s. The 0.9 GB cluster at 200 actions/s, 6 s each:
 

@@ -38,7 +38,7 @@ func TestDamagedRowFailsEveryKindOfRead(t *testing.T) {
 		"snapshot": func(f *fixture) error {
 			snapshot := f.shard.NewSnapshot()
 			defer snapshot.Close()
-			_, err := snapshot.NextChunk(nil, 1 << 20)
+			_, err := snapshot.NextChunk(nil, 1<<20)
 			return err
 		},
 	} {

@@ -1,9 +1,9 @@
 package sim_test
 
 import (
-	"math/rand/v2"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -76,7 +76,7 @@ func TestSnapshotKeepsSeveralMessagesInFlight(t *testing.T) {
 }
 
 func TestRebuildSurvivesCrashesOfEitherEnd(t *testing.T) {
-	runScenario(t, sim.Options{ShardCount: 4}, func(t *testing.T, s *scenario) {
+	runScenario(t, sim.Options{ShardCount: 4}, func(_ *testing.T, s *scenario) {
 		s.putValues(256, 16<<10, 0)
 		s.RestartWithEmptyDisk("s2")
 		for _, name := range []string{"s2", "s0", "s2", "s1"} {
