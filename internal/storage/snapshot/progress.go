@@ -30,8 +30,8 @@ func (p *Progress) BuildReport(followerID uint64) *wire.SnapshotProgress {
 	report := &wire.SnapshotProgress{ReplicaId: followerID, MaxSentBytes: p.maxSentBytes.Load(), Queued: p.isQueued.Load()}
 	if attempt := p.attempt.Load(); attempt != nil {
 		report.CopiedBytes = attempt.copiedBytes
-		// The rate of a stalled transfer falls.
-		duration := max(attempt.estimatedAt.Sub(attempt.startedAt), time.Since(attempt.startedAt)-estimateInterval, estimateInterval)
+		// The rate of a stalled transfer falls. The usual wait for one message is no stall.
+		duration := max(attempt.estimatedAt.Sub(attempt.startedAt), time.Since(attempt.startedAt)-2*targetRoundTrip, estimateInterval)
 		report.BytesPerSecond = uint64(float64(attempt.copiedBytes) / duration.Seconds())
 	}
 	return report
