@@ -152,3 +152,6 @@ What went wrong on the way:
 
 The costs: a write goes through the log twice, other clients can wait two commits for a key, and a fault can leave a whole batch with unknown outcomes instead of one write. A shard that loses its quorum between
 the first two rounds also takes the batch's other partitions with it. A script or transaction ends the batch at its partition's second use, so a pipeline with one global rate limiter between all its writes is still sequential.
+
+A batch depends on request records, so it is atomic only while those are kept. If a shard is unavailable for over 24 hours between the decision and its release, both IDs have expired, and recovery
+cancels a write whose successors may be visible. No client has had a reply for that write. Opaque IDs would prevent it, at the cost of a permanent record for every batched write.
