@@ -4,7 +4,8 @@
 // returns the next requests to the shards, and SummarizeStatus describes the view to an operator.
 //
 // Invariants:
-//   - A move is recognized from the descriptor alone. A History keeps only timers, loads, swaps and
-//     checksum verdicts, so a new metadata leader continues every repair and abandons a swap.
+//   - A move starts and continues only while it improves the one objective in objective.go.
+//   - A move is recognized from the descriptor alone. A History keeps only timers, loads and checksum verdicts,
+//     so a new metadata leader continues every move.
 //   - A change leaves at least two voters, and every remaining voter was caught up when it was planned.
 package placement

@@ -10,6 +10,14 @@ import (
 
 type replicaKey struct{ shardID, replicaID uint64 }
 
+type moveKey struct{ shardID, targetNodeID uint64 }
+
+// A failedMove is not repeated before retryAt. Its backoff doubles with every failure.
+type failedMove struct {
+	backoff time.Duration
+	retryAt time.Time
+}
+
 type nodeHistory struct {
 	// incarnation is that of the last report.
 	incarnation uint64
@@ -45,8 +53,8 @@ type History struct {
 	clusterOutageAt time.Time
 	checksums       checksumSchedule
 	load            loadHistory
-	// swapMoves has, by shard ID, the halves of the replica swaps in progress.
-	swapMoves map[uint64]swapMove
+	// failedMoves has the moves that ended on a full disk or at a cut link, which no report may show once the learner is gone.
+	failedMoves map[moveKey]failedMove
 	// splitAt is the time of the last round that planned a split.
 	splitAt time.Time
 }
@@ -60,7 +68,7 @@ func NewHistory(policy Policy) *History {
 		transfers:       map[uint64]leadershipTransfer{},
 		zoneOutageAt:    map[string]time.Time{},
 		load:            loadHistory{shards: map[uint64]*shardLoad{}},
-		swapMoves:       map[uint64]swapMove{},
+		failedMoves:     map[moveKey]failedMove{},
 	}
 }
 
@@ -69,7 +77,9 @@ func (h *History) ObserveView(view *ClusterView, now time.Time) []ChecksumMismat
 	h.observeNodes(view, now)
 	h.observeOutages(view, now)
 	h.observeLearners(view, now)
-	h.observeSwapMoves(view, now)
+	maps.DeleteFunc(h.failedMoves, func(_ moveKey, failed failedMove) bool {
+		return hasLasted(failed.retryAt, h.policy.LearnerTimeout, now)
+	})
 	h.load.observeView(view, now)
 	maps.DeleteFunc(h.transfers, func(_ uint64, transfer leadershipTransfer) bool {
 		return now.Sub(transfer.requestedAt) >= h.policy.StableDelay
@@ -110,8 +120,10 @@ func (h *History) RecordSteps(steps []Step, now time.Time) {
 			h.transfers[planned.Request.ShardId] = leadershipTransfer{targetNodeID: planned.Subject.Id, requestedAt: now}
 		case planned.Request.GetSplitShard() != nil:
 			h.splitAt = now
-		case planned.swapSourceNodeID != 0:
-			h.swapMoves[planned.Request.ShardId] = swapMove{planned.swapSourceNodeID, planned.Subject.Id, now}
+		case planned.endsFailedMove:
+			key := moveKey{planned.Request.ShardId, planned.Subject.Id}
+			backoff := min(max(2*h.failedMoves[key].backoff, h.policy.StableDelay), h.policy.LearnerTimeout)
+			h.failedMoves[key] = failedMove{backoff, now.Add(backoff)}
 		}
 	}
 }

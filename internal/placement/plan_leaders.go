@@ -13,7 +13,7 @@ func (p *planner) rebalanceLeaders() {
 		if !p.acceptsTransfer(shard) {
 			continue
 		}
-		if !shard.Leader.Node.mayKeepLeaders() {
+		if !shard.Leader.Node.mayKeepLeaders() || !p.reachesReplicas(shard, p.getNode(shard.Leader)) {
 			if successor := p.chooseLeader(shard); successor != nil && p.getNode(successor).isStable {
 				p.transferLeadership(shard, successor, "transfer leadership off an unhealthy node")
 			}
@@ -73,22 +73,23 @@ func (n *nodePlan) acceptsBalancing() bool {
 }
 
 // canLead requires that the voter has applied its own promotion. It would otherwise ignore the transfer, and
-// writes would wait for the timeout.
+// writes would wait for the timeout. A voter behind a cut link only succeeds a leader that cannot stay.
 func (p *planner) canLead(shard *shardPlan, voter *ReplicaView) bool {
 	return shard.isReady(voter) && voter.Report.Shard.FindReplica(voter.id).IsVoter() &&
-		shard.isReachable(voter) && !p.isCorrupt(shard, voter)
+		shard.isReachable(voter) && !p.isCorrupt(shard, voter) &&
+		(p.reachesReplicas(shard, p.getNode(voter)) || !shard.Leader.Node.mayKeepLeaders() || p.isCorrupt(shard, shard.Leader))
 }
 
 func (p *planner) balanceLeader(shard *shardPlan, minDifference int) {
 	source := p.getNode(shard.Leader)
-	isImprovement := func(target *nodePlan) bool {
+	lowersImbalance := func(target *nodePlan) bool {
 		return target.acceptsBalancing() && source.leaderCount-target.leaderCount >= minDifference && isImbalanced(source.leaderCount, target.leaderCount)
 	}
-	if !slices.ContainsFunc(shard.members, isImprovement) {
+	if !slices.ContainsFunc(shard.members, lowersImbalance) {
 		return
 	}
 	successor := p.chooseLeader(shard)
-	if successor != nil && isImprovement(p.getNode(successor)) && p.getNode(successor).newLeaderCount < p.policy.MaxMovesPerNode {
+	if successor != nil && lowersImbalance(p.getNode(successor)) && p.getNode(successor).newLeaderCount < p.policy.MaxMovesPerNode {
 		p.transferLeadership(shard, successor, "transfer leadership to balance leaders")
 	}
 }

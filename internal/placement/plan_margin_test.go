@@ -42,6 +42,12 @@ func (d *diskModel) addSpare(index, usableBytes int) *wire.Node {
 	return node
 }
 
+// reportGrowth makes node report its projected growth, which a node of an earlier release does not.
+func (d *diskModel) reportGrowth(node *wire.Node, growthBytes uint64) *wire.Node {
+	d.Nodes[node.Id].DiskGrowthBytes = &growthBytes
+	return node
+}
+
 // startDrain drains the node of zone 2 beside a small spare in that zone, which it returns, and a large one in zone 0.
 func (d *diskModel) startDrain(usableBytes int) *wire.Node {
 	d.State.Nodes[2].State = wire.NodeState_NODE_STATE_DRAINING
@@ -153,29 +159,13 @@ func TestEquallyLowDisksMoveNothing(t *testing.T) {
 	}
 }
 
-// It shows a known issue of the README, and fails once that is gone. See journal/bugs/shard-size-omits-memtable.md.
-func TestExpectedFailureUnflushedShardRepeatsItsMove(t *testing.T) {
-	d := newDiskModel(t, 1, 1, 57<<20, 0)
-	d.startDrain(45 << 20)
-	d.runWithDisks(time.Minute)
-	requireEqual(t, "learners are added in the second minute", d.runWithDisks(time.Minute) > 10, true)
-}
-
-// It shows a known issue of the README, and fails once that is gone. See journal/bugs/overestimated-size-costs-a-zone.md.
-func TestExpectedFailureShardWithoutMarginLeavesItsZone(t *testing.T) {
-	d := newDiskModel(t, 1, 1, 57<<20, 57<<20)
-	d.startDrain(68 << 20)
-	d.runWithDisks(5 * time.Minute)
-	d.requireReplicated(1)
-}
-
 func TestMarginNeverTakesTheLastCopyOutsideAZone(t *testing.T) {
 	for _, isRepair := range []bool{false, true} {
 		d := newDiskModel(t, 1, 4, 1<<20, 1<<20)
 		d.addSpare(3, 100<<30)
 		d.addSpare(6, 100<<30)
-		d.addSpare(4, testReserveBytes/3)
-		d.addSpare(5, testReserveBytes/3)
+		d.reportGrowth(d.addSpare(4, testReserveBytes/3), testReserveBytes/4)
+		d.reportGrowth(d.addSpare(5, testReserveBytes/3), testReserveBytes/4)
 		for _, source := range d.State.Nodes[1:3] {
 			if source.State = wire.NodeState_NODE_STATE_DRAINING; isRepair {
 				d.StopNode(source, false)
@@ -194,8 +184,36 @@ func TestMarginNeverTakesTheLastCopyOutsideAZone(t *testing.T) {
 	}
 }
 
-// The test shows a known issue of the README, and fails once that is gone. See journal/bugs/shard-stays-in-one-zone.md.
-func TestExpectedFailureShardStaysInOneZoneBesideNodeWithoutMargin(t *testing.T) {
+func TestUnflushedShardMovesOnce(t *testing.T) {
+	d := newDiskModel(t, 1, 1, 57<<20, 0)
+	d.Shards[1].Usage.UnflushedBytes = 57 << 20
+	d.reportGrowth(d.startDrain(45<<20), testReserveBytes/4)
+	requireEqual(t, "add_count", d.runWithDisks(5*time.Minute), len(d.Shards))
+	requireEqual(t, "full_round_count", d.fullRoundCount, 0)
+	d.requireReplicated(1)
+}
+
+// The source omits the unflushed rows, as an earlier release does.
+func TestMoveThatFillsItsTargetBacksOff(t *testing.T) {
+	d := newDiskModel(t, 1, 1, 57<<20, 0)
+	d.startDrain(45 << 20)
+	d.runWithDisks(time.Hour)
+	d.requireReplicated(1)
+	if addCount := d.runWithDisks(time.Hour); addCount > 2 {
+		t.Errorf("add_count=%d in the second hour, expected at most 2", addCount)
+	}
+}
+
+func TestShardKeepsItsZoneExactlyIfItFitsBesideTheGrowth(t *testing.T) {
+	for growthBytes, sharedZoneCount := range map[uint64]int{11 << 20: 0, 11<<20 + 1: 1} {
+		d := newDiskModel(t, 1, 1, 57<<20, 57<<20)
+		d.reportGrowth(d.startDrain(68<<20), growthBytes)
+		d.runWithDisks(5 * time.Minute)
+		d.requireReplicated(sharedZoneCount)
+	}
+}
+
+func TestShardLeavesItsOnlyZoneForANodeWithoutTheMargin(t *testing.T) {
 	d := newDiskModel(t, 1, 4, 1<<20, 1<<20)
 	d.addSpare(3, 100<<30)
 	d.addSpare(6, 100<<30)
@@ -203,29 +221,22 @@ func TestExpectedFailureShardStaysInOneZoneBesideNodeWithoutMargin(t *testing.T)
 		source.State = wire.NodeState_NODE_STATE_DRAINING
 		d.runWithDisks(5 * time.Minute)
 	}
-	spare := d.addSpare(4, testReserveBytes/3)
-	requireEqual(t, "learners on a node without the margin", d.runWithDisks(5*time.Minute), 0)
-	d.capacityBytes[spare.Id] += testReserveBytes
-	requireEqual(t, "learners once it has the margin", d.runWithDisks(5*time.Minute), len(d.Shards))
+	d.reportGrowth(d.addSpare(4, testReserveBytes/3), testReserveBytes/4)
+	requireEqual(t, "add_count", d.runWithDisks(5*time.Minute), len(d.Shards))
+	requireEqual(t, "full_round_count", d.fullRoundCount, 0)
 }
 
-// The test shows a known issue of the README, and fails once that is gone. See journal/bugs/last-outside-copy-fills-spare.md.
-func TestExpectedFailureLastCopyOutsideAZoneFillsSpare(t *testing.T) {
+func TestLastCopyOutsideAZoneLeavesSpaceForTheGrowth(t *testing.T) {
+	const growthBytes = testReserveBytes / 3
 	d := newDiskModel(t, 1, 8, 7<<20, 7<<20)
 	// The other two voters end in zone 0.
 	d.addSpare(6, 100<<30)
 	d.State.Nodes[1].State = wire.NodeState_NODE_STATE_DRAINING
 	d.runWithDisks(5 * time.Minute)
-	d.requireSpareFills(d.startDrain(45 << 20))
-}
-
-// requireSpareFills expects a full disk after the growth that TestDrainAndRepairLeaveSpaceForTheLog survives.
-func (d *diskModel) requireSpareFills(spare *wire.Node) {
-	d.T.Helper()
+	spare := d.reportGrowth(d.startDrain(45<<20), growthBytes)
 	d.runWithDisks(2 * time.Minute)
-	d.capacityBytes[spare.Id] -= testReserveBytes / 3
+	d.capacityBytes[d.reportGrowth(spare, 0).Id] -= growthBytes
 	d.runWithDisks(time.Minute)
-	if d.fullRoundCount == 0 {
-		d.T.Error("full_round_count=0, expected the known full disk")
-	}
+	requireEqual(t, "full_round_count", d.fullRoundCount, 0)
+	requireEqual(t, "replica_count of the spare", SummarizeStatus(d.buildView()).Nodes[5].ReplicaCount, 5)
 }

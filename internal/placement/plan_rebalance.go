@@ -8,29 +8,45 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// isImbalanced reports whether two counts differ enough to start a move: by a tenth, and by at least
-// minImbalance. Every such move lowers the sum of the squared counts, so rebalancing ends.
+// minImbalance is the least difference in replicas or leaders that moving one of them reduces.
+const minImbalance = 2
+
+// isImbalanced reports whether two counts differ enough to start a move: by a tenth, and by at least minImbalance.
 func isImbalanced(sourceCount, targetCount int) bool {
 	return sourceCount-targetCount >= max(minImbalance, sourceCount/10)
+}
+
+// areImbalanced reports whether two nodes differ enough, in their replica counts or their weights, to start a move.
+func areImbalanced(source, target *nodePlan) bool {
+	return isImbalanced(source.voterCount, target.voterCount) ||
+		source.weight > minCostRatio*target.weight+1 && !source.hasUnknownWeight && !target.hasUnknownWeight
+}
+
+// A memberSet has the members of a shard with three voters, in the order of their indexes.
+type memberSet [topology.ReplicationFactor]*nodePlan
+
+func (s *shardPlan) getMemberSet() memberSet {
+	members := memberSet(s.members)
+	slices.SortFunc(members[:], func(a, b *nodePlan) int { return cmp.Compare(a.index, b.index) })
+	return members
 }
 
 // shardGroup has the movable shards with the same three members. Their moves have the same cost, so
 // the search is over groups, of which there are far fewer than shards.
 type shardGroup struct {
-	members [topology.ReplicationFactor]*nodePlan
+	members memberSet
 	shards  []*shardPlan
 }
 
 func (p *planner) groupMovableShards() []*shardGroup {
 	var groups []*shardGroup
-	groupByMembers := map[[topology.ReplicationFactor]*nodePlan]*shardGroup{}
+	groupByMembers := map[memberSet]*shardGroup{}
 	for _, shard := range p.shards {
 		// Moving the metadata shard would balance no load and could interrupt the controller.
-		if shard.Descriptor.ShardId == wire.MetadataShardID || !shard.isSettled() || shard.awaitsDrain() {
+		if shard.Descriptor.ShardId == wire.MetadataShardID || !shard.isSettled() || shard.findDrainSource() != nil {
 			continue
 		}
-		members := [topology.ReplicationFactor]*nodePlan(shard.members)
-		slices.SortFunc(members[:], func(a, b *nodePlan) int { return cmp.Compare(a.index, b.index) })
+		members := shard.getMemberSet()
 		group := groupByMembers[members]
 		if group == nil {
 			group = &shardGroup{members: members}
@@ -42,14 +58,13 @@ func (p *planner) groupMovableShards() []*shardGroup {
 	return groups
 }
 
-// rebalanceReplicas gives the node with the fewest replicas one more, for as long as any node can take
-// one. A node never gains and sheds replicas at once: advanceMove evaluates moves in shard order, and
+// rebalanceReplicas gives the least loaded node one more replica, for as long as that is an improvement for any node.
+// A node never gains and sheds replicas at once: advanceMove evaluates moves in shard order, and
 // would cancel a move that is an improvement only after another one.
 func (p *planner) rebalanceReplicas() {
-	compareVoterCounts := func(a, b *nodePlan) int { return cmp.Compare(a.voterCount, b.voterCount) }
-	maxVoterCount := slices.MaxFunc(p.nodes, compareVoterCounts).voterCount
-	targets := slices.DeleteFunc(slices.Clone(p.nodes), func(node *nodePlan) bool {
-		return !node.isStable || !isImbalanced(maxVoterCount, node.voterCount)
+	targets := slices.DeleteFunc(slices.Clone(p.nodes), func(target *nodePlan) bool {
+		return !target.isStable || target.lacksMargin(0) || target.exceedsShare(target.voterBytes, maxBalancedDiskPercent) ||
+			!slices.ContainsFunc(p.nodes, func(source *nodePlan) bool { return areImbalanced(source, target) })
 	})
 	if len(targets) == 0 {
 		return
@@ -57,67 +72,64 @@ func (p *planner) rebalanceReplicas() {
 	groups := p.groupMovableShards()
 	// A node whose best move must wait keeps more loaded nodes of its zone from taking the replicas
 	// that they would later have to pass on to it.
-	waitingVoterCounts := map[int]int{}
+	waitingByZone := map[int]*nodePlan{}
 	for len(targets) > 0 {
-		target := slices.MinFunc(targets, compareVoterCounts)
-		waitingVoterCount, isWaiting := waitingVoterCounts[target.zoneIndex]
-		if target.isMoveSource || p.lacksSpaceForReplica(target) || isWaiting && isImbalanced(target.voterCount, waitingVoterCount) {
-			targets = excludeNode(targets, target)
-			continue
+		target := slices.MinFunc(targets, func(a, b *nodePlan) int { return cmp.Compare(a.getLoad(), b.getLoad()) })
+		waiting := waitingByZone[target.zoneIndex]
+		var moves []move
+		if !target.isMoveSource && (waiting == nil || !areImbalanced(target, waiting)) {
+			moves = p.listBalancingMoves(groups, target)
 		}
-		group, source := p.chooseRebalancingMove(groups, target)
-		if group == nil || !p.startRebalancingMove(group, source, target) {
+		if !slices.ContainsFunc(moves, func(m move) bool { return p.startMove(&m) }) {
 			targets = excludeNode(targets, target)
-			if group != nil && !isWaiting {
-				waitingVoterCounts[target.zoneIndex] = target.voterCount
+			if len(moves) > 0 && waiting == nil {
+				waitingByZone[target.zoneIndex] = target
 			}
 		}
 	}
 }
 
-// chooseRebalancingMove prefers few new peers, then the most loaded source. It exceeds MaxPeerCount
-// only for a target with less than three quarters of the source's replicas.
-func (p *planner) chooseRebalancingMove(groups []*shardGroup, target *nodePlan) (bestGroup *shardGroup, bestSource *nodePlan) {
-	var bestCost [3]int
+// listBalancingMoves returns the improvements to target from the group and source with the least computeMoveCost, the best first.
+// It exceeds MaxPeerCount only for a target with less than three quarters of the source's load.
+func (p *planner) listBalancingMoves(groups []*shardGroup, target *nodePlan) (best []move) {
+	var bestCost float64
 	for _, group := range groups {
-		if len(group.shards) == 0 || slices.Contains(group.members[:], target) {
+		if slices.Contains(group.members[:], target) {
 			continue
 		}
-		for index, source := range group.members {
-			if source.isGaining || !isImbalanced(source.voterCount, target.voterCount) {
+		for _, source := range group.members {
+			// The test of the zones only saves the scoring of every shard.
+			losesZone := source.zoneIndex != target.zoneIndex && countSameZone(group.members[:], target) >= countSameZone(group.members[:], source)
+			if losesZone || source.isGaining || !areImbalanced(source, target) {
 				continue
 			}
-			others := []*nodePlan{group.members[(index+1)%len(group.members)], group.members[(index+2)%len(group.members)]}
-			if countSameZone(others, target) > countSameZone(others, source) {
+			cost := p.computeMoveCost(group.members[:], source, target)
+			_, exceedsLimit := p.countNewPeers(group.members[:], source, target)
+			if best != nil && cost >= bestCost || exceedsLimit && 4*target.getLoad() >= 3*source.getLoad() {
 				continue
 			}
-			newPeerCount, exceedsLimit := p.countNewPeers(others, target)
-			if exceedsLimit && 4*target.voterCount >= 3*source.voterCount {
-				continue
-			}
-			cost := [3]int{toInt(exceedsLimit), newPeerCount, -source.voterCount}
-			if (bestGroup == nil || slices.Compare(cost[:], bestCost[:]) < 0) && p.reachesMembers(group.members[:], target) {
-				bestGroup, bestSource, bestCost = group, source, cost
+			if moves := p.listImprovements(group.shards, source, target); moves != nil {
+				best, bestCost = moves, cost
 			}
 		}
 	}
-	return bestGroup, bestSource
+	// A shard that the source does not lead needs no leadership transfer.
+	isLeader := func(m move) int { return toInt(m.shard.Leader.Node == m.source.NodeView) }
+	slices.SortStableFunc(best, func(a, b move) int {
+		return cmp.Or(isLeader(a)-isLeader(b),
+			cmp.Compare(computeBalanceGain(b.shard, b.source, target), computeBalanceGain(a.shard, a.source, target)))
+	})
+	return best
 }
 
-// startRebalancingMove reports whether it started to move one of the group's shards. It prefers a
-// shard that source does not lead, which needs no leadership transfer.
-func (p *planner) startRebalancingMove(group *shardGroup, source, target *nodePlan) bool {
-	for _, sourceLeads := range []bool{false, true} {
-		for index, shard := range group.shards {
-			if (shard.Leader.Node == source.NodeView) != sourceLeads || isUnreachable(shard.Leader.Node, target.NodeView, 0, 0) {
-				continue
-			}
-			if p.addLearner(shard, target, "add a learner to balance replicas") {
-				p.replaceMember(shard, source, target)
-				group.shards = slices.Delete(group.shards, index, index+1)
-				return true
-			}
+func (p *planner) listImprovements(shards []*shardPlan, source, target *nodePlan) (moves []move) {
+	for _, shard := range shards {
+		if shard.hasStep || !p.isEligible(shard, source, target) {
+			continue
+		}
+		if m := p.scoreMove(shard, source, target, false); isImprovement(&m) {
+			moves = append(moves, m)
 		}
 	}
-	return false
+	return moves
 }

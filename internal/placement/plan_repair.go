@@ -152,6 +152,7 @@ func (p *planner) removeSurplusLearner(shard *shardPlan) {
 		}
 		if description := p.diagnoseLearner(shard, learner); description != "" {
 			p.changeReplicas(shard, learner.Node, &wire.ChangeReplicas{RemoveReplicaId: learner.id}, description)
+			p.Steps[len(p.Steps)-1].endsFailedMove = learner.Node.Report.GetDiskFull() || p.hasCutLink(shard.members, p.getNode(learner))
 		}
 	}
 }
@@ -196,37 +197,23 @@ func (p *planner) isWorthAwaiting(shard *shardPlan, learner *ReplicaView) bool {
 
 // startRepair adds a learner to a shard that has two voters and expects none of its learners to recover.
 func (p *planner) startRepair(shard *shardPlan) {
-	if len(shard.Voters) >= topology.ReplicationFactor || shard.candidate != nil || !shard.acceptsStep() {
-		return
-	}
-	var successor *nodePlan
 	for _, learner := range shard.Learners {
 		if p.isWorthAwaiting(shard, learner) {
 			return
 		}
 		if learner.Node.HasDeparted() {
-			successor = p.findSuccessor(learner.Node)
+			shard.successor = p.findSuccessor(learner.Node)
 		}
+		shard.awaitsCrashLoop = shard.awaitsCrashLoop || p.getNode(learner).isInCrashLoop && !p.isLost(shard, learner)
 	}
+	successor := shard.successor
 	if successor != nil && !successor.IsLive() && !hasLasted(p.history.nodes[successor.Id].downSince, p.policy.StableDelay, p.now) {
 		// A node joins before it can report as a member.
 		p.InProgress = true
 		return
 	}
-	target := p.chooseTarget(shard, shard.members, successor, (*nodePlan).isHealthy)
-	if target == nil && !slices.ContainsFunc(shard.Learners, func(learner *ReplicaView) bool {
-		return p.getNode(learner).isInCrashLoop && !p.isLost(shard, learner)
-	}) {
-		// A voter in a crash loop, or one that only some peers reach, is better than none.
-		target = p.chooseTarget(shard, shard.members, successor, func(node *nodePlan) bool { return node.NodeView.isHealthy() })
-	}
-	if target == nil {
-		return
-	}
-	p.hasUrgentMoves = true
-	// The repair waits for target's transfers. Its free space lacks a part of them already, so it may prove to have room.
-	if !p.exceedsRepairLimit(shard, target, target.incomingBytes) && p.addLearner(shard, target, "add a learner to replace a lost replica") {
-		p.addMember(shard, target)
+	if m := p.findBestMove(shard, []*nodePlan{nil}); m != nil {
+		p.startMove(m)
 	}
 }
 

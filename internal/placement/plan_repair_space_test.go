@@ -63,7 +63,7 @@ func TestZoneOutageFillsNoDisk(t *testing.T) {
 			status := SummarizeStatus(view)
 			newPlanner(view, r.history, r.Now).explainBlockedRepairs(status)
 			t.Logf("max_used_bytes=%d, under_replicated_shard_count=%d, add_count=%d", r.maxUsedBytes, len(status.Problems), r.AddCount)
-			limitBytes := (test.diskBytes - repairReserveBytes) / 100 * maxRepairedDiskPercent
+			limitBytes := (test.diskBytes - repairReserveBytes) / 100 * maxDiskPercent
 			if r.maxUsedBytes > limitBytes || r.maxUsedBytes <= limitBytes-test.shardBytes || len(status.Problems) == 0 {
 				t.Fatalf("max_used_bytes=%d, expected within one shard below %d, and shards that wait", r.maxUsedBytes, limitBytes)
 			}

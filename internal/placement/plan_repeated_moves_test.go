@@ -60,7 +60,7 @@ func TestLaggingReplicaMovesToNoDiskThatItWouldFill(t *testing.T) {
 	const shardSizeBytes = testReserveBytes / 2
 	m := newModelCluster(t, 1, 3, 3, 1, Policy{})
 	source, target, shard := m.State.Nodes[2], m.JoinNode(clustermodel.NewNode(5, 3)), m.Shards[1]
-	m.setFreeBytes(target, testReserveBytes+shardSizeBytes-1)
+	m.setFreeBytes(target, testReserveBytes+shardSizeBytes-1).DiskGrowthBytes = new(uint64)
 	m.setFreeBytes(source, testReserveBytes*2/5)
 	shard.Usage, shard.LeaderNodeID = &wire.ShardUsage{SizeBytes: shardSizeBytes}, m.State.Nodes[0].Id
 	shard.ReplicaByNodeID[source.Id].CaughtUpAt = m.Now.Add(time.Hour)
@@ -76,7 +76,7 @@ func newClusterWithSmallSpare(t *testing.T) (m *modelCluster, source, smallSpare
 	const shardSizeBytes = testReserveBytes / 2
 	m = newModelCluster(t, 1, 3, 3, 1, Policy{})
 	source, smallSpare, shard = m.State.Nodes[2], m.JoinNode(clustermodel.NewNode(5, 3)), m.Shards[1]
-	m.setFreeBytes(smallSpare, testReserveBytes+shardSizeBytes-1)
+	m.setFreeBytes(smallSpare, testReserveBytes+shardSizeBytes-1).DiskGrowthBytes = new(uint64)
 	m.setFreeBytes(m.JoinNode(clustermodel.NewNode(3, 3)), 100*testReserveBytes)
 	shard.Usage, shard.LeaderNodeID = &wire.ShardUsage{SizeBytes: shardSizeBytes}, m.State.Nodes[0].Id
 	return m, source, smallSpare, shard
@@ -118,8 +118,8 @@ func TestDrainAwaitsTransfersBeforeItGivesUpAZone(t *testing.T) {
 	const largeSizeBytes = testReserveBytes / 2
 	for largeCount, expectedCount := range map[int]uint32{1: 9, 8: 2} {
 		m := newModelCluster(t, 1, 3, 3, 8, Policy{})
-		for _, shard := range m.Shards[1 : 1+largeCount] {
-			shard.Usage = &wire.ShardUsage{SizeBytes: largeSizeBytes}
+		for index, shard := range m.Shards[1:] {
+			shard.Usage = &wire.ShardUsage{SizeBytes: uint64(largeSizeBytes * toInt(index < largeCount))}
 		}
 		spare := m.JoinNode(clustermodel.NewNode(5, 3))
 		m.setFreeBytes(m.JoinNode(clustermodel.NewNode(3, 3)), 100*testReserveBytes)
@@ -149,7 +149,7 @@ func TestSwapsRequireSpaceOnBothNodes(t *testing.T) {
 	requireEqual(t, "add_count without space", m.AddCount, 0)
 	// No node has space for the largest shard, which keeps no smaller one from moving.
 	for _, node := range m.State.Nodes {
-		m.setFreeBytes(node, wire.DefaultMaxShardSizeMiB<<20/4)
+		m.setFreeBytes(node, wire.DefaultMaxShardSizeMiB<<20*3/4)
 	}
 	m.runUntilSwapsEnd()
 	requireEqual(t, "shards are swapped with space", m.AddCount > 0, true)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/health"
+	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -15,8 +16,8 @@ type Step struct {
 	// Subject is the node whose replica the step concerns.
 	Subject     *wire.Node
 	Description string
-	// swapSourceNodeID is the node whose replica a new learner replaces in a swap, or 0.
-	swapSourceNodeID uint64
+	// endsFailedMove is true for the removal of a learner on a full disk or behind a cut link.
+	endsFailedMove bool
 }
 
 // Plan is the result of one round.
@@ -40,10 +41,10 @@ type planner struct {
 	sharedShardCounts []int32
 	// hasUrgentMoves is true while a repair or a drain is in progress or waits for capacity.
 	hasUrgentMoves bool
-	// HasCurrentDescriptors is that of the view.
+	// hasCurrentDescriptors is ClusterView.HasCurrentDescriptors.
 	hasCurrentDescriptors bool
-	// maxShardSizeBytes is the size of the largest measured shard.
-	maxShardSizeBytes uint64
+	// meanLoad is the mean of the nodes' getLoad, and at least 1.
+	meanLoad float64
 }
 
 type nodePlan struct {
@@ -57,11 +58,21 @@ type nodePlan struct {
 	// staysFull is true once the node's disk has been full for ReplaceRefusedDelay. It requires a known reserve, without
 	// which rebalancing would return the replicas that leave the node.
 	staysFull bool
+	// mayReturn is true for a node that has been down for less than ReplaceSilentDelay, and could take replicas once it is back.
+	mayReturn bool
+	// silences has the time for which this node and a live one have missed each other's heartbeats, in either direction.
+	silences map[*nodePlan]time.Duration
+	// lastingCuts are the nodes of silences for which that is ReplaceSilentDelay.
+	lastingCuts []*nodePlan
 	// isCatchingUp is true if a replica on the node is replaying a backlog of entries.
 	isCatchingUp bool
 	// voterCount, peerCount and leaderCount are projected. leaderCount omits the metadata shard, which
 	// has no client traffic.
 	voterCount, peerCount, leaderCount int
+	// voterBytes and weight are the sums of dataBytes and weight over the projected voters.
+	voterBytes       uint64
+	weight           float64
+	hasUnknownWeight bool
 	// receivingCount and sendingCount are the learners that are catching up on and from this node.
 	receivingCount, sendingCount int
 	// storedBytes and incomingBytes are the sizes of the node's replicas that have their data, and of its other learners.
@@ -76,6 +87,17 @@ type shardPlan struct {
 	*ShardView
 	// members are the nodes of the projected voters.
 	members []*nodePlan
+	// sizeBytes is the space that a new replica takes. dataBytes is the same, but 0 for the metadata shard.
+	sizeBytes, dataBytes uint64
+	hasSize              bool
+	// weight is the size plus the sustained writes, each as a fraction of its limit, in units of minCostDifference.
+	weight float64
+	// stalledVoter is the result of findStalledVoter.
+	stalledVoter *nodePlan
+	// successor runs instead of the node whose replica a repair replaces, or is nil.
+	successor *nodePlan
+	// awaitsCrashLoop is true if a learner of a repair is in a crash loop and not lost yet.
+	awaitsCrashLoop bool
 	// candidate is the learner that is to become a voter, or nil.
 	candidate *ReplicaView
 	// hasStep is true once this round has a step for the shard's leader, which takes one at a time.
@@ -90,13 +112,15 @@ func PlanSteps(view *ClusterView, past *History, now time.Time) Plan {
 		p.isolateCorruptReplicas, p.demoteFailedVoter,
 		// Moves in progress enter the projection before any new move is chosen.
 		p.advanceRepair, p.advanceMove, p.removeSurplusLearner,
-		p.startRepair, p.startDrain, p.startZoneMove, p.startFullDiskMove,
-		p.destroyStrays,
 	}
 	for _, phase := range phases {
 		for _, shard := range p.shards {
 			phase(shard)
 		}
+	}
+	p.startMoves()
+	for _, shard := range p.shards {
+		p.destroyStrays(shard)
 	}
 	p.destroySuperseded(view.superseded)
 	p.planChecksums()
@@ -106,13 +130,9 @@ func PlanSteps(view *ClusterView, past *History, now time.Time) Plan {
 	}
 	p.rebalanceLeaders()
 	// Swaps keep the counts, so they wait until those are even.
-	if past.load.isPeriodEnd && !p.hasUrgentMoves && len(past.transfers) == 0 {
-		if !p.InProgress && len(past.swapMoves) == 0 && !slices.ContainsFunc(p.nodes, func(node *nodePlan) bool { return node.isGaining }) {
-			p.swapReplicas()
-		}
-		if !slices.ContainsFunc(p.nodes, func(node *nodePlan) bool { return node.newLeaderCount > 0 }) {
-			p.swapLeaders()
-		}
+	if past.load.isPeriodEnd && !p.hasUrgentMoves && len(past.transfers) == 0 &&
+		!slices.ContainsFunc(p.nodes, func(node *nodePlan) bool { return node.newLeaderCount > 0 }) {
+		p.swapLeaders()
 	}
 	return p.Plan
 }
@@ -126,18 +146,25 @@ func newPlanner(view *ClusterView, past *History, now time.Time) *planner {
 			zones = append(zones, node.Zone)
 		}
 		observed := past.nodes[node.Id]
+		isInCrashLoop := observed.crashLoopTime >= p.policy.ReplaceRefusedDelay
 		p.nodes = append(p.nodes, &nodePlan{
 			NodeView:      node,
 			zoneIndex:     slices.Index(zones, node.Zone),
 			isStable:      hasLasted(observed.healthySince, p.policy.StableDelay, now) && !node.isEvicted() && observed.crashLoopTime == 0 && !node.isDisconnected,
-			isInCrashLoop: observed.crashLoopTime >= p.policy.ReplaceRefusedDelay,
-			staysFull:     hasLasted(observed.fullSince, p.policy.ReplaceRefusedDelay, now) && node.hasKnownSpace(),
-			hasLongRun:    hasLasted(observed.healthySince, health.MaxShortRunTime, now),
+			isInCrashLoop: isInCrashLoop,
+			silences:      map[*nodePlan]time.Duration{},
+			mayReturn: !node.IsLive() && !node.HasDeparted() && !node.isDraining() && !isInCrashLoop &&
+				!hasLasted(observed.downSince, p.policy.ReplaceSilentDelay, now),
+			staysFull:  hasLasted(observed.fullSince, p.policy.ReplaceRefusedDelay, now) && node.hasKnownSpace(),
+			hasLongRun: hasLasted(observed.healthySince, health.MaxShortRunTime, now),
 		})
 	}
-	for _, shardView := range view.Shards {
-		shard := &shardPlan{ShardView: shardView, members: make([]*nodePlan, 0, len(shardView.Voters))}
-		p.shards = append(p.shards, shard)
+	p.findSilentLinks(view)
+	for _, shard := range view.Shards {
+		p.shards = append(p.shards, &shardPlan{ShardView: shard, members: make([]*nodePlan, 0, len(shard.Voters))})
+	}
+	p.measureShards()
+	for _, shard := range p.shards {
 		for _, voter := range shard.Voters {
 			if shard.Descriptor.FindReplica(voter.id).Role != wire.RoleVoterOutgoing {
 				p.addMember(shard, p.getNode(voter))
@@ -151,11 +178,11 @@ func newPlanner(view *ClusterView, past *History, now time.Time) *planner {
 		if shard.Leader != nil && shard.Descriptor.ShardId != wire.MetadataShardID {
 			p.getProjectedLeader(shard).leaderCount++
 		}
-		sizeBytes, _ := shard.GetSizeBytes()
-		p.maxShardSizeBytes = max(p.maxShardSizeBytes, sizeBytes)
+		shard.stalledVoter = shard.findStalledVoter()
+		p.meanLoad += topology.ReplicationFactor * (1 + shard.weight) / float64(len(p.nodes))
 		p.InProgress = p.InProgress || shard.Descriptor.IsJoint() && shard.IsAvailable()
 	}
-	p.countReplicaBytes()
+	p.meanLoad = max(p.meanLoad, 1)
 	return p
 }
 
@@ -169,13 +196,20 @@ func (p *planner) getNode(replica *ReplicaView) *nodePlan { return p.nodes[repli
 func (p *planner) addMember(shard *shardPlan, node *nodePlan) {
 	p.adjustMembership(shard.members, node, 1)
 	shard.members = append(shard.members, node)
+	node.voterBytes += shard.dataBytes
+	node.weight += shard.weight
 }
 
-func (p *planner) replaceMember(shard *shardPlan, source, target *nodePlan) {
-	shard.members = excludeNode(shard.members, source)
-	p.adjustMembership(shard.members, source, -1)
-	p.addMember(shard, target)
-	source.isMoveSource, target.isGaining = true, true
+// projectMove counts m as complete.
+func (p *planner) projectMove(m *move) {
+	if shard, source := m.shard, m.source; source != nil {
+		shard.members = excludeNode(shard.members, source)
+		p.adjustMembership(shard.members, source, -1)
+		source.voterBytes -= shard.dataBytes
+		source.weight -= shard.weight
+		source.isMoveSource, m.target.isGaining = true, true
+	}
+	p.addMember(m.shard, m.target)
 }
 
 // adjustMembership counts one more (delta 1) or one fewer (delta -1) shard that node shares with others.

@@ -40,7 +40,10 @@ func planDescriptor(current *wire.ShardDescriptor, step *wire.ChangeReplicas, le
 		if next.FindReplicaOnNode(step.AddLearnerNodeId) != nil {
 			return nil, fmt.Errorf("node_id=%016x already has a replica", step.AddLearnerNodeId)
 		}
-		next.Replicas = append(next.Replicas, &wire.Replica{Id: next.NextReplicaId, NodeId: step.AddLearnerNodeId, Role: wire.RoleLearner})
+		next.Replicas = append(next.Replicas, &wire.Replica{
+Id: next.NextReplicaId, NodeId: step.AddLearnerNodeId, Role: wire.RoleLearner,
+ReplacedReplicaId: step.ReplacedReplicaId, FirstIncarnation: step.FirstIncarnation,
+})
 		next.NextReplicaId++
 	case step.RemoveReplicaId != 0:
 		removed := next.FindReplica(step.RemoveReplicaId)
@@ -63,6 +66,9 @@ func planDescriptor(current *wire.ShardDescriptor, step *wire.ChangeReplicas, le
 	default:
 		return nil, errors.New("the change is empty")
 	}
+	if promoted != nil {
+promoted.ReplacedReplicaId = 0
+}
 	if voterCount := len(buildConfState(next).Voters); voterCount < minVoterCount || voterCount > maxVoterCount {
 		return nil, fmt.Errorf("voter_count=%d is outside %d to %d", voterCount, minVoterCount, maxVoterCount)
 	}

@@ -186,7 +186,7 @@ func (r *Replica) finishRecoveryIfCovered() error {
 		floor = evidence.computeFloor()
 	}
 	if evidence.getCommitted().FindReplica(r.ID).GetFirstIncarnation() == r.config.Incarnation {
-		// The shard is younger than this process, so no earlier incarnation has promised anything in it.
+		// The replica is younger than this process, so no earlier incarnation has promised anything as that replica.
 		floor = &wire.MinLogPosition{Term: bootstrapTerm}
 	}
 	if floor == nil {

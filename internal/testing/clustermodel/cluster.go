@@ -36,6 +36,8 @@ type Node struct {
 	DiskFull         bool
 	DiskFreeBytes    uint64
 	DiskReserveBytes uint64
+	// DiskGrowthBytes is nil on a node of an earlier release.
+	DiskGrowthBytes *uint64
 	// CutPeer is a node that this one cannot reach. It learns that from the heartbeats that start with their first common shard.
 	CutPeer      *wire.Node
 	cutPeerSince time.Time
@@ -195,7 +197,7 @@ func (m *Cluster) BuildReports() []*wire.NodeReport {
 			report := &wire.NodeReport{
 				Node: node, Incarnation: model.incarnation, ClusterId: m.State.ClusterId,
 				ClusterStateVersion: m.State.Version, DiskFull: model.DiskFull, Peers: peers,
-				DiskFreeBytes: model.DiskFreeBytes, DiskReserveBytes: model.DiskReserveBytes,
+				DiskFreeBytes: model.DiskFreeBytes, DiskReserveBytes: model.DiskReserveBytes, DiskGrowthBytes: model.DiskGrowthBytes,
 			}
 			if cut := m.buildCutPeerReport(node); cut != nil {
 				report.Peers = append(slices.Clone(peers), cut)
@@ -223,7 +225,7 @@ func (m *Cluster) buildReplicaReport(shard *Shard, nodeID uint64) *wire.ReplicaR
 		Corrupt: replica.isMarkedCorrupt,
 	}
 	if report.Usage = shard.Usage; shard.Usage != nil && !report.Serving {
-		report.Usage = &wire.ShardUsage{SizeBytes: shard.Usage.SizeBytes}
+		report.Usage = &wire.ShardUsage{SizeBytes: shard.Usage.SizeBytes, UnflushedBytes: shard.Usage.UnflushedBytes}
 	}
 	for _, member := range shard.Descriptor.Replicas {
 		if report.Serving && member.NodeId != nodeID && m.IsCaughtUp(shard, member.NodeId) {
@@ -300,7 +302,7 @@ func (m *Cluster) ApplyChange(shard *Shard, request *wire.ShardAdminRequest, cha
 			catchUpTime = 1000 * time.Hour
 		}
 		shard.ReplicaByNodeID[nodeID] = &Replica{id: next.NextReplicaId, CaughtUpAt: m.Now.Add(catchUpTime), IsCorrupt: shard.ReplicaByNodeID[shard.LeaderNodeID].IsCorrupt}
-		next.Replicas = append(next.Replicas, &wire.Replica{Id: next.NextReplicaId, NodeId: nodeID, Role: wire.RoleLearner})
+		next.Replicas = append(next.Replicas, &wire.Replica{Id: next.NextReplicaId, NodeId: nodeID, Role: wire.RoleLearner, ReplacedReplicaId: change.ReplacedReplicaId})
 		next.NextReplicaId++
 		m.AddCount++
 	case promoted != nil && demoted != nil:
@@ -314,6 +316,9 @@ func (m *Cluster) ApplyChange(shard *Shard, request *wire.ShardAdminRequest, cha
 	default:
 		m.require(next.FindReplica(change.RemoveReplicaId).GetRole() == wire.RoleLearner, request, "removes a voter")
 		next.Replicas = slices.DeleteFunc(next.Replicas, func(replica *wire.Replica) bool { return replica.Id == change.RemoveReplicaId })
+	}
+	if promoted != nil {
+		promoted.ReplacedReplicaId = 0
 	}
 	voterCount := 0
 	for _, replica := range next.Replicas {

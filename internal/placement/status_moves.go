@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -30,14 +31,14 @@ func (p *planner) listPendingDrains() (drains []pendingDrain) {
 	return drains
 }
 
-// diagnoseTarget returns the reason for which startDrain rejects target, or an empty string.
+// diagnoseTarget returns the reason for which a move to target is no improvement, or an empty string.
 func (p *planner) diagnoseTarget(drain pendingDrain, target *nodePlan) string {
-	if drain.shard.wouldFillDisk(target, 0) {
+	if target.wouldOverflow(drain.shard.sizeBytes) {
 		return "it would fill the disk; free some space or add a node"
 	}
-	if drain.source != drain.shard.findStalledVoter() {
+	if drain.source != drain.shard.stalledVoter {
 		for _, member := range drain.shard.members {
-			if member != drain.source && !p.reachesMembers([]*nodePlan{member}, target) {
+			if member != drain.source && p.hasCutLink([]*nodePlan{member}, target) {
 				return fmt.Sprintf("the link to its voter on %s is cut; check the firewalls and routes in both directions, or add a node", member.Name)
 			}
 		}
@@ -105,4 +106,44 @@ func (p *planner) probeControllerLinks(drains []pendingDrain, probeLinks LinkPro
 		}
 	}
 	probeLinks(controller.NodeView, slices.Collect(maps.Keys(isProbed)))
+}
+
+// isRepairBlockedBySpace reports whether shard lacks a voter, and exceedsRepairLimit on each of the nodes that could take one.
+func (p *planner) isRepairBlockedBySpace(shard *shardPlan) bool {
+	if len(shard.Voters) >= topology.ReplicationFactor || !shard.IsAvailable() || slices.ContainsFunc(shard.Learners, shard.isReachable) {
+		return false
+	}
+	hasTarget := false
+	for _, node := range p.nodes {
+		if !node.IsLive() || node.isDraining() || shard.Descriptor.FindReplicaOnNode(node.Id) != nil {
+			continue
+		}
+		if !node.exceedsRepairLimit(shard, 0) {
+			return false
+		}
+		hasTarget = true
+	}
+	return hasTarget
+}
+
+// explainBlockedRepairs extends the cause of each problem in status for which isRepairBlockedBySpace.
+func (p *planner) explainBlockedRepairs(status *wire.ClusterStatus) {
+	isBlocked := map[uint64]bool{}
+	for _, shard := range p.shards {
+		isBlocked[shard.Descriptor.ShardId] = p.isRepairBlockedBySpace(shard)
+	}
+	for _, problem := range status.Problems {
+		if isBlocked[problem.ShardId] {
+			problem.Cause += fmt.Sprintf("; no node can take a new replica within %d%% of its usable disk space: "+
+				"start the nodes that are down, add a node or enlarge a disk", maxDiskPercent)
+		}
+	}
+}
+
+// findDrainSource returns the member that must move first, or nil.
+func (s *shardPlan) findDrainSource() *nodePlan {
+	if index := slices.IndexFunc(s.members, (*nodePlan).isDraining); s.stalledVoter == nil && index >= 0 {
+		return s.members[index]
+	}
+	return s.stalledVoter
 }
