@@ -222,8 +222,10 @@ func TestShardLeavesItsOnlyZoneForANodeWithoutTheMargin(t *testing.T) {
 		d.runWithDisks(5 * time.Minute)
 	}
 	d.reportGrowth(d.addSpare(4, testReserveBytes/3), testReserveBytes/4)
-	requireEqual(t, "add_count", d.runWithDisks(5*time.Minute), len(d.Shards))
+	d.runWithDisks(5 * time.Minute)
+	requireEqual(t, "replica_count of the spare", int(SummarizeStatus(d.buildView()).Nodes[5].ReplicaCount), len(d.Shards))
 	requireEqual(t, "full_round_count", d.fullRoundCount, 0)
+	requireEqual(t, "later add_count", d.runWithDisks(5*time.Minute), 0)
 }
 
 func TestLastCopyOutsideAZoneLeavesSpaceForTheGrowth(t *testing.T) {

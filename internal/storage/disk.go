@@ -180,6 +180,18 @@ func (n *Node) estimateFreeBytes() int64 {
 	return n.disk.freeBytesAtLogStart.Load() - diskBytesPerLogByte*n.log.AcceptedBytes()
 }
 
+// projectGrowthBytes returns the space that a disk needs above its reserve, if replicas take the rest, to stay below full.
+// The log keeps getMinLogBytes on any disk. The current memtable and the one before it become tables before a compaction drops
+// the rows that they overwrite. The reserve grows with the store.
+func (n *Node) projectGrowthBytes() uint64 {
+	budget := n.disk.getBudget()
+	logBytes := max(budget.getMinLogBytes()-n.log.SizeBytes(), 0)
+	statistics := n.store.Statistics()
+	finalReserveBytes := (int64(statistics.DiskBytes) + int64(n.disk.freeBytes.Load())) / (storeBytesPerReserveByte + 1)
+	reserveGrowthBytes := max(min(finalReserveBytes, n.disk.maxReserveBytes)-budget.reserveBytes, 0)
+	return uint64(logBytes+reserveGrowthBytes) + 2*statistics.MemTableBytes
+}
+
 // getWritePressure returns why the node cannot take more writes now, or "".
 func (n *Node) getWritePressure() string {
 	if n.log.PendingBytes() > maxPendingLogBytes/2 {

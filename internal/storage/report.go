@@ -37,6 +37,7 @@ func (n *Node) buildReport() *wire.NodeReport {
 		MaxEntryVersion:     n.config.MaxEntryVersion,
 		DiskFreeBytes:       n.disk.freeBytes.Load(),
 		DiskReserveBytes:    uint64(n.disk.getBudget().reserveBytes),
+		DiskGrowthBytes:     new(n.projectGrowthBytes()),
 		DiskStalled:         n.getHealth().IsStalled,
 		DiskFull:            n.isDiskFull(),
 		DiskExhausted:       n.getSpaceLevel() == health.SpaceExhausted,

@@ -5,7 +5,9 @@ import "github.com/cockroachdb/pebble/v2"
 // Statistics describes the LSM tree.
 type Statistics struct {
 	DiskBytes, CompactionDebtBytes uint64
-	Level0SublevelCount            int
+	// MemTableBytes is the capacity of one memtable.
+	MemTableBytes       uint64
+	Level0SublevelCount int
 	// PinnedBytes counts, since Open, the dead keys and values that flushes and compactions kept for a snapshot.
 	PinnedBytes uint64
 }
@@ -13,7 +15,9 @@ type Statistics struct {
 // Statistics returns the sample of the most recent flush or compaction. Unlike Pebble's own metrics
 // it takes no lock, so it also answers while the disk is stalled.
 func (e *Engine) Statistics() Statistics {
-	return *e.pressure.statistics.Load()
+	statistics := *e.pressure.statistics.Load()
+	statistics.MemTableBytes = uint64(e.pressure.memTableBytes)
+	return statistics
 }
 
 func newStatistics(metrics *pebble.Metrics, sublevelCount int64) *Statistics {
