@@ -70,6 +70,13 @@ func (p *planner) hasCutLink(members []*nodePlan, target *nodePlan) bool {
 	return false
 }
 
+// hasSilentLink reports whether two of nodes have missed their last heartbeats.
+func hasSilentLink(nodes []*nodePlan) bool {
+	return slices.ContainsFunc(nodes, func(node *nodePlan) bool {
+		return slices.ContainsFunc(nodes, func(other *nodePlan) bool { return node.silences[other] > 0 })
+	})
+}
+
 // reachesReplicas reports whether node, as the leader, could replicate to the shard's voters and to the learners of its repair.
 func (p *planner) reachesReplicas(shard *shardPlan, node *nodePlan) bool {
 	for other, silence := range node.silences {

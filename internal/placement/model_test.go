@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/testing/clustermodel"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // modelCluster runs the planner against a model of the storage nodes.
@@ -14,10 +15,16 @@ type modelCluster struct {
 	history *History
 	// activeInterval and idleInterval separate the rounds, as in the control loop.
 	activeInterval, idleInterval time.Duration
+	// beforeRound and checkStep may be nil.
+	beforeRound func()
+	checkStep   func(*wire.ShardAdminRequest)
 }
 
 func newModelCluster(t testing.TB, seed uint64, nodeCount, zoneCount, shardCount int, policy Policy) *modelCluster {
-	return &modelCluster{clustermodel.New(t, seed, nodeCount, zoneCount, shardCount), NewHistory(policy.WithDefaults()), 100 * time.Millisecond, time.Second}
+	return &modelCluster{
+		Cluster: clustermodel.New(t, seed, nodeCount, zoneCount, shardCount), history: NewHistory(policy.WithDefaults()),
+		activeInterval: 100 * time.Millisecond, idleInterval: time.Second,
+	}
 }
 
 func (m *modelCluster) buildView() *ClusterView { return NewClusterView(m.State, m.BuildReports()) }
@@ -25,12 +32,18 @@ func (m *modelCluster) buildView() *ClusterView { return NewClusterView(m.State,
 // runRound runs one round, advances the clock as the control loop would, and reports whether the
 // planner had work.
 func (m *modelCluster) runRound() bool {
+	if m.beforeRound != nil {
+		m.beforeRound()
+	}
 	m.AdvanceRaft()
 	view := m.buildView()
 	m.history.ObserveView(view, m.Now)
 	planned := PlanSteps(view, m.history, m.Now)
 	m.history.RecordSteps(planned.Steps, m.Now)
 	for _, planned := range planned.Steps {
+		if m.checkStep != nil {
+			m.checkStep(planned.Request)
+		}
 		if m.Random.Float64() >= m.StepLossRate {
 			m.ApplyStep(planned.Request)
 		}

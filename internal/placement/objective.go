@@ -43,6 +43,11 @@ const (
 	termCount
 )
 
+// isSaferThan compares the terms that decide which failures a shard survives.
+func (s score) isSaferThan(other score) bool {
+	return slices.Compare(s[:sharedZone+1], other[:sharedZone+1]) < 0
+}
+
 // minStartGain is half of the least gain in balance between two counts. The rest absorbs changes of the shards' weights.
 const minStartGain = 0.5
 
@@ -69,7 +74,7 @@ func scoreVoters(shard *shardPlan, nodes []*nodePlan, maxPercent uint64) (s scor
 		s[stalledVoters] += int8(toInt(node == shard.stalledVoter))
 		s[drainingVoters] += int8(toInt(node.isDraining()))
 		s[fullDisks] += int8(toInt(node.staysFull))
-		s[overusedDisks] += int8(toInt(shard.dataBytes > 0 && node.exceedsShare(node.voterBytes, maxPercent)))
+		s[overusedDisks] += int8(toInt(shard.dataBytes > 0 && node.isOverused(maxPercent)))
 		for _, other := range nodes[:index] {
 			sameZonePairCount += toInt(node.zoneIndex == other.zoneIndex)
 			s[lastingCutLinks] += int8(toInt(hasLastingCut(node, other)))

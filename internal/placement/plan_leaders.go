@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 
+	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -151,5 +152,17 @@ func (p *planner) transferLeadership(shard *shardPlan, successor *ReplicaView, d
 		p.getNode(shard.Leader).leaderCount--
 		p.getNode(successor).leaderCount++
 		p.getNode(successor).newLeaderCount++
+	}
+}
+
+// changeSender lets the other voter of a shard that waits for its repair lead, if that has a free slot. Only leaders send snapshots.
+func (p *planner) changeSender(shard *shardPlan) {
+	if len(shard.Voters) >= topology.ReplicationFactor || !p.acceptsTransfer(shard) {
+		return
+	}
+	successor := p.chooseLeader(shard)
+	if successor != nil && p.getNode(successor).isStable && p.getNode(successor).sendingCount < p.policy.MaxMovesPerNode {
+		p.getNode(successor).sendingCount++
+		p.transferLeadership(shard, successor, "transfer leadership to spread a repair")
 	}
 }

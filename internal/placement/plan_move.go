@@ -23,10 +23,9 @@ func (p *planner) advanceMove(shard *shardPlan) {
 		p.projectMove(m)
 		p.hasUrgentMoves = p.hasUrgentMoves || shard.mustMoveFrom(m.source) && shard.Leader != nil
 		outgoing := shard.findVoter(m.source)
-		hasSilentLink := slices.ContainsFunc(shard.members, func(member *nodePlan) bool { return member.silences[m.target] > 0 })
 		switch {
 		case !shard.acceptsStep() || !shard.isReady(learner) || !shard.areOtherVotersCaughtUp(outgoing):
-		case hasSilentLink && m.source != shard.stalledVoter:
+		case hasSilentLink(shard.members) && m.source != shard.stalledVoter:
 			// The first heartbeats of a new link are pending.
 		case outgoing == shard.Leader && !shard.areFollowersFull():
 			p.vacateLeadership(shard)
@@ -62,9 +61,16 @@ func (p *planner) findStartedMove(shard *shardPlan, learner *ReplicaView) (best 
 			best = &m
 		}
 	}
-	if best != nil && best.score[sharedZone] != 0 {
-		other := p.findBestMove(shard, []*nodePlan{best.source})
-		if other != nil && slices.Compare(other.score[:sharedZone+1], best.score[:sharedZone+1]) < 0 {
+	if best == nil {
+		return nil
+	}
+	// A learner that is older than a voter may have just been demoted. The lower thresholds of a started move would return it.
+	isOlder := slices.ContainsFunc(shard.Voters, func(voter *ReplicaView) bool { return voter.id > learner.id })
+	if isOlder && !best.score.isSaferThan(scoreVoters(shard, shard.members, maxDiskPercent)) {
+		return nil
+	}
+	if best.score[sharedZone] != 0 {
+		if other := p.findBestMove(shard, []*nodePlan{best.source}); other != nil && other.score.isSaferThan(best.score) {
 			return nil
 		}
 	}
@@ -161,8 +167,12 @@ func (p *planner) startMove(m *move) bool {
 		return false
 	}
 	p.hasUrgentMoves = p.hasUrgentMoves || shard.mustMoveFrom(m.source)
-	if target.awaitsTransfers(shard) || max(target.receivingCount, sender.sendingCount) >= p.policy.MaxMovesPerNode ||
+	if target.awaitsTransfers(shard) || target.receivingCount >= p.policy.MaxMovesPerNode ||
 		slices.ContainsFunc(shard.Strays, func(stray *ReplicaView) bool { return stray.Node == target.NodeView }) {
+		return false
+	}
+	if sender.sendingCount >= p.policy.MaxMovesPerNode {
+		p.changeSender(shard)
 		return false
 	}
 	target.receivingCount++

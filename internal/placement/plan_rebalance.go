@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/kiwave/kvgate/internal/topology"
@@ -91,10 +92,12 @@ func (p *planner) rebalanceReplicas() {
 
 // listBalancingMoves returns the improvements to target from the group and source with the least computeMoveCost, the best first.
 // It exceeds MaxPeerCount only for a target with less than three quarters of the source's load.
-func (p *planner) listBalancingMoves(groups []*shardGroup, target *nodePlan) (best []move) {
+func (p *planner) listBalancingMoves(groups []*shardGroup, target *nodePlan) []move {
+	var bestGroup *shardGroup
+	var bestSource *nodePlan
 	var bestCost float64
 	for _, group := range groups {
-		if slices.Contains(group.members[:], target) {
+		if slices.Contains(group.members[:], target) || p.hasCutLink(group.members[:], target) {
 			continue
 		}
 		for _, source := range group.members {
@@ -104,32 +107,38 @@ func (p *planner) listBalancingMoves(groups []*shardGroup, target *nodePlan) (be
 				continue
 			}
 			cost := p.computeMoveCost(group.members[:], source, target)
-			_, exceedsLimit := p.countNewPeers(group.members[:], source, target)
-			if best != nil && cost >= bestCost || exceedsLimit && 4*target.getLoad() >= 3*source.getLoad() {
+			if bestGroup != nil && cost >= bestCost {
 				continue
 			}
-			if moves := p.listImprovements(group.shards, source, target); moves != nil {
-				best, bestCost = moves, cost
+			if _, exceedsLimit := p.countNewPeers(group.members[:], source, target); exceedsLimit && 4*target.getLoad() >= 3*source.getLoad() {
+				continue
+			}
+			for range p.iterateImprovements(group, source, target) {
+				bestGroup, bestSource, bestCost = group, source, cost
+				break
 			}
 		}
+	}
+	if bestGroup == nil {
+		return nil
 	}
 	// A shard that the source does not lead needs no leadership transfer.
 	isLeader := func(m move) int { return toInt(m.shard.Leader.Node == m.source.NodeView) }
-	slices.SortStableFunc(best, func(a, b move) int {
+	return slices.SortedStableFunc(p.iterateImprovements(bestGroup, bestSource, target), func(a, b move) int {
 		return cmp.Or(isLeader(a)-isLeader(b),
 			cmp.Compare(computeBalanceGain(b.shard, b.source, target), computeBalanceGain(a.shard, a.source, target)))
 	})
-	return best
 }
 
-func (p *planner) listImprovements(shards []*shardPlan, source, target *nodePlan) (moves []move) {
-	for _, shard := range shards {
-		if shard.hasStep || !p.isEligible(shard, source, target) {
-			continue
-		}
-		if m := p.scoreMove(shard, source, target, false); isImprovement(&m) {
-			moves = append(moves, m)
+func (p *planner) iterateImprovements(group *shardGroup, source, target *nodePlan) iter.Seq[move] {
+	return func(yield func(move) bool) {
+		for _, shard := range group.shards {
+			if shard.hasStep || !p.isEligible(shard, source, target) {
+				continue
+			}
+			if m := p.scoreMove(shard, source, target, false); isImprovement(&m) && !yield(m) {
+				return
+			}
 		}
 	}
-	return moves
 }

@@ -47,6 +47,9 @@ func (p *planner) measureShards() {
 			node.storedBytes += shard.dataBytes
 			node.hasUnknownWeight = node.hasUnknownWeight || !hasRates || !shard.hasSize
 		}
+		for _, stray := range shard.Strays {
+			p.getNode(stray).storedBytes += shard.dataBytes
+		}
 		for _, learner := range shard.Learners {
 			if shard.isCaughtUp(learner) {
 				p.getNode(learner).storedBytes += shard.dataBytes
@@ -92,6 +95,11 @@ func (n *nodePlan) exceedsShare(replicaBytes, percent uint64) bool {
 	}
 	usableBytes := n.storedBytes + n.Report.DiskFreeBytes - min(n.Report.DiskReserveBytes, n.Report.DiskFreeBytes)
 	return replicaBytes > usableBytes/100*percent
+}
+
+// isOverused reports whether the node's projected voters exceed percent. It omits the transfers, which lower the usable space.
+func (n *nodePlan) isOverused(percent uint64) bool {
+	return n.exceedsShare(n.voterBytes-min(n.incomingBytes, n.voterBytes), percent)
 }
 
 // exceedsRepairLimit reports whether the node's replicas, with shard and incomingBytes, would exceed maxDiskPercent.

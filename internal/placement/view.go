@@ -68,7 +68,8 @@ type ShardView struct {
 	// Leader is the serving voter with the highest term, or nil.
 	Leader *ReplicaView
 	// Strays are reported replicas that descriptor does not contain.
-	Strays []*ReplicaView
+	Strays      []*ReplicaView
+	isAvailable bool
 }
 
 // ReplicaView is a replica with its node.
@@ -131,6 +132,8 @@ func (v *ClusterView) addShards(descriptors topology.ShardMap) {
 	shardByID := make(map[uint64]*ShardView, len(listed))
 	for _, descriptor := range listed {
 		shard := &ShardView{Descriptor: descriptor}
+		shard.Voters = make([]*ReplicaView, 0, topology.ReplicationFactor)
+		shard.Strays = make([]*ReplicaView, 0, len(descriptor.Replicas))
 		v.Shards = append(v.Shards, shard)
 		shardByID[descriptor.ShardId] = shard
 	}
@@ -177,6 +180,9 @@ func (v *ClusterView) resolveReplicas(shard *ShardView) {
 			shard.Leader = replica
 		}
 	}
+	shard.isAvailable = shard.Leader != nil && shard.HasQuorum(func(voter *ReplicaView) bool {
+		return voter.Report != nil && !voter.Report.Recovering && voter.Report.Term <= shard.Leader.Report.Term
+	})
 }
 
 // IsLive reports whether the node sent a report.
@@ -209,11 +215,7 @@ func (s *ShardView) HasQuorum(include func(*ReplicaView) bool) bool {
 }
 
 // IsAvailable reports whether a leader serves and a quorum can still follow it.
-func (s *ShardView) IsAvailable() bool {
-	return s.Leader != nil && s.HasQuorum(func(voter *ReplicaView) bool {
-		return voter.Report != nil && !voter.Report.Recovering && voter.Report.Term <= s.Leader.Report.Term
-	})
-}
+func (s *ShardView) IsAvailable() bool { return s.isAvailable }
 
 // IsCaughtUp reports whether the replica's own report shows that it follows the current leader.
 func (s *ShardView) isCaughtUp(replica *ReplicaView) bool {
