@@ -41,9 +41,9 @@ func planDescriptor(current *wire.ShardDescriptor, step *wire.ChangeReplicas, le
 			return nil, fmt.Errorf("node_id=%016x already has a replica", step.AddLearnerNodeId)
 		}
 		next.Replicas = append(next.Replicas, &wire.Replica{
-Id: next.NextReplicaId, NodeId: step.AddLearnerNodeId, Role: wire.RoleLearner,
-ReplacedReplicaId: step.ReplacedReplicaId, FirstIncarnation: step.FirstIncarnation,
-})
+			Id: next.NextReplicaId, NodeId: step.AddLearnerNodeId, Role: wire.RoleLearner,
+			ReplacedReplicaId: step.ReplacedReplicaId, FirstIncarnation: step.FirstIncarnation,
+		})
 		next.NextReplicaId++
 	case step.RemoveReplicaId != 0:
 		removed := next.FindReplica(step.RemoveReplicaId)
@@ -67,8 +67,8 @@ ReplacedReplicaId: step.ReplacedReplicaId, FirstIncarnation: step.FirstIncarnati
 		return nil, errors.New("the change is empty")
 	}
 	if promoted != nil {
-promoted.ReplacedReplicaId = 0
-}
+		promoted.ReplacedReplicaId = 0
+	}
 	if voterCount := len(buildConfState(next).Voters); voterCount < minVoterCount || voterCount > maxVoterCount {
 		return nil, fmt.Errorf("voter_count=%d is outside %d to %d", voterCount, minVoterCount, maxVoterCount)
 	}
