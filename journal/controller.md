@@ -6,8 +6,10 @@ The controller must restore three replicas with no operator, keep each node's pe
 replicas and leaders. It runs on the metadata leader, so it can lose its memory at any step, and it decides from reports
 that are already old.
 
-Unless stated otherwise, the figures come from the model cluster in `internal/controller/model_test.go`, in which a
+Unless stated otherwise, the figures come from the model cluster in `internal/testing/clustermodel`, in which a
 snapshot takes 50 to 350 ms. They count decisions. They do not measure how fast data moves.
+
+[The placement objective](placement-objective.md) has since replaced the rules by which moves are chosen and recognized.
 
 ## Where the intent of a move is stored
 
@@ -69,7 +71,7 @@ Doubling a cluster or more in one step misses the limit of 10 peers, and nothing
 growth copies about 40% more than the minimum, because a new node takes many replicas from few sources, which then refill.
 
 One round (merge the reports, update the history, plan) for 120 nodes and 4,096 shards takes 12 to 15 ms when balanced and
-19 to 21 ms with 120 empty nodes added: `go test ./internal/controller -run '^$' -bench PlanRound`, three runs on a
+19 to 21 ms with 120 empty nodes added: `go test ./internal/placement -run '^$' -bench PlanRound`, three runs on a
 shared AMD EPYC machine.
 
 ## Rules that go beyond the first design

@@ -3,7 +3,7 @@
 **Problem.** Ten minutes into a zone outage the controller copies that zone's replicas into the other two, which then need 1.5 times their data. A repair was allowed to fill a disk.
 On six real nodes with disks of that size, 42 to 55% of puts failed until the zone returned. Without the repair, every shard would have taken writes with two voters.
 
-**Rule** (`controller/plan_repair_space.go`). A repair adds a learner only if the node's replicas, its transfers in progress and the shard stay within 85% of its usable space.
+**Rule** (`placement/space.go`). A repair adds a learner only if the node's replicas, its transfers in progress and the shard stay within 85% of its usable space.
 A target that fails only because of its transfers is awaited, not passed over, so that a shard does not leave its zone for a temporary reason.
 
 The real planner on 120 nodes of 1.5 TB, with 4,096 shards of 10 GB and one zone down (`TestZoneOutageFillsNoDisk`; the transfers are modelled):
@@ -27,4 +27,4 @@ All 2,208 promote their old replica when the zone returns. In the simulation (`T
   that could hold the rest, so the repair never started. Each copy corrects its shard's estimate, so the error matters only where one shard is about as large as the disk.
 
 **Costs.** A replaced disk in a cluster that is over 85% full does not get all its shards back until the operator adds space; the status says so. The shards that were repaired
-drop their replica in the lost zone, and are copied back when it returns. Drains and rebalancing keep their own margin of 1.5 reserves.
+drop their replica in the lost zone, and are copied back when it returns. Other moves follow [the placement objective](placement-objective.md).

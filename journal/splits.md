@@ -101,7 +101,7 @@ In the planner's model, with log-normal costs, until a whole window passed witho
 | 12 | 96 | Size, a tenth of the steps lost | 1.56 to 1.07 | 22 copies |
 
 At 120 nodes and 4,096 shards a round took 22 to 24 ms, and 28 to 32 ms when it also searched for swaps, which is once in 100 s
-(`go test ./internal/controller -run '^$' -bench PlanRound`, three runs on a busy shared machine).
+(`go test ./internal/placement -run '^$' -bench PlanRound`, three runs on a busy shared machine).
 
 ## Checks
 

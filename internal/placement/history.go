@@ -42,6 +42,8 @@ type History struct {
 	nodes map[uint64]nodeHistory
 	// learners has those that are reachable but not ready.
 	learners map[replicaKey]learnerProgress
+	// laggingVoters has the voters that lag behind both others.
+	laggingVoters map[replicaKey]voterProgress
 	// corrupt keeps a verdict until the replica is removed, because a restart erases the checksums.
 	corrupt map[replicaKey]bool
 	// mismatchIndexes has, by shard ID, the checksum_index of the last reported mismatch.
@@ -77,6 +79,7 @@ func (h *History) ObserveView(view *ClusterView, now time.Time) []ChecksumMismat
 	h.observeNodes(view, now)
 	h.observeOutages(view, now)
 	h.observeLearners(view, now)
+	h.observeLaggingVoters(view, now)
 	maps.DeleteFunc(h.failedMoves, func(_ moveKey, failed failedMove) bool {
 		return hasLasted(failed.retryAt, h.policy.LearnerTimeout, now)
 	})

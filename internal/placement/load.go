@@ -93,11 +93,11 @@ func (s *ShardView) SumRates() (rates LoadRates) {
 	return rates
 }
 
-// GetSizeBytes returns the least estimate of any voter, which includes the least uncompacted garbage.
+// GetSizeBytes returns the least estimate of any voter, which includes its unflushed rows and the least uncompacted garbage.
 func (s *ShardView) GetSizeBytes() (sizeBytes uint64, isKnown bool) {
 	for _, voter := range s.Voters {
-		if usage := s.getUsage(voter); usage != nil && (!isKnown || usage.SizeBytes < sizeBytes) {
-			sizeBytes, isKnown = usage.SizeBytes, true
+		if usage := s.getUsage(voter); usage != nil && (!isKnown || usage.SizeBytes+usage.UnflushedBytes < sizeBytes) {
+			sizeBytes, isKnown = usage.SizeBytes+usage.UnflushedBytes, true
 		}
 	}
 	return sizeBytes, isKnown

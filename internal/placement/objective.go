@@ -11,7 +11,7 @@ import (
 // The terms that are named after the target are 0 for the current set. They only make a move look worse, so every move lowers
 // the other terms or the imbalance, and moves end. They also are the hysteresis of the terms below them.
 // See journal/placement-objective.md.
-type score [termCount]int8
+type score [termCount]int
 
 // The terms of a score, the most important first.
 const (
@@ -68,20 +68,20 @@ func (s *shardPlan) mustMoveFrom(source *nodePlan) bool {
 
 // scoreVoters scores the voters of shard on nodes. A disk is overused above maxPercent.
 func scoreVoters(shard *shardPlan, nodes []*nodePlan, maxPercent uint64) (s score) {
-	s[missingVoters] = int8(topology.ReplicationFactor - len(nodes))
+	s[missingVoters] = topology.ReplicationFactor - len(nodes)
 	sameZonePairCount := 0
 	for index, node := range nodes {
-		s[stalledVoters] += int8(toInt(node == shard.stalledVoter))
-		s[drainingVoters] += int8(toInt(node.isDraining()))
-		s[fullDisks] += int8(toInt(node.staysFull))
-		s[overusedDisks] += int8(toInt(shard.dataBytes > 0 && node.isOverused(maxPercent)))
+		s[stalledVoters] += toInt(node == shard.stalledVoter)
+		s[drainingVoters] += toInt(node.isDraining())
+		s[fullDisks] += toInt(node.staysFull)
+		s[overusedDisks] += toInt(shard.dataBytes > 0 && node.isOverused(maxPercent))
 		for _, other := range nodes[:index] {
 			sameZonePairCount += toInt(node.zoneIndex == other.zoneIndex)
-			s[lastingCutLinks] += int8(toInt(hasLastingCut(node, other)))
+			s[lastingCutLinks] += toInt(hasLastingCut(node, other))
 		}
 	}
-	s[sharedZone] = int8(toInt(sameZonePairCount > 0))
-	s[singleZone] = int8(toInt(sameZonePairCount > 1))
+	s[sharedZone] = toInt(sameZonePairCount > 0)
+	s[singleZone] = toInt(sameZonePairCount > 1)
 	return s
 }
 
@@ -97,20 +97,21 @@ func (p *planner) scoreMove(shard *shardPlan, source, target *nodePlan, isStarte
 	nodes = append(nodes, target)
 	m.score = scoreVoters(shard, nodes, m.getMaxDiskPercent())
 	hasCutLink := p.hasCutLink(nodes[:len(nodes)-1], target)
-	m.score[targetCutLinks] = int8(toInt(hasCutLink) + toInt(p.hasCutLink(nodes[:1], nodes[1])))
+	m.score[targetCutLinks] = toInt(hasCutLink) + toInt(p.hasCutLink(nodes[:1], nodes[1]))
 	if isStarted {
 		return m
 	}
 	// The peers of a node that has just returned may not have reached it yet, and a crash loop shows only after some exits.
 	isAbsent := !target.IsLive() || source != nil && !target.hasLongRun && (hasCutLink || source.isInCrashLoop)
-	m.score[targetIsAbsent] = int8(toInt(isAbsent))
-	m.score[targetCutLinks] -= int8(toInt(hasCutLink && isAbsent))
-	m.score[stalledVoters] += int8(toInt(target.IsLive() && !target.isHealthy()))
-	m.score[targetOverflows] = int8(toInt(target.wouldOverflow(shard.sizeBytes)))
+	m.score[targetIsAbsent] = toInt(isAbsent)
+	m.score[targetCutLinks] -= toInt(hasCutLink && isAbsent)
+	m.score[stalledVoters] += toInt(target.IsLive() && !target.isHealthy())
+	m.score[targetOverflows] = toInt(target.wouldOverflow(shard.sizeBytes))
 	// Without a known size, the target of a move off a full disk may be as full.
-	m.score[targetLacksMargin] = int8(toInt(target.lacksMargin(shard.sizeBytes) || source != nil && source.staysFull && !target.hasKnownSpace()))
-	m.score[targetIsNoSuccessor] = int8(toInt(shard.successor != nil && target != shard.successor))
-	m.score[targetIsCrowded] = int8(toInt(target.exceedsShare(target.voterBytes+shard.dataBytes, maxBalancedDiskPercent)))
+	mayBeFull := source != nil && source.staysFull && !target.hasKnownSpace()
+	m.score[targetLacksMargin] = toInt(mayBeFull || target.lacksMargin(shard.sizeBytes))
+	m.score[targetIsNoSuccessor] = toInt(shard.successor != nil && target != shard.successor)
+	m.score[targetIsCrowded] = toInt(target.exceedsShare(target.voterBytes+shard.dataBytes, maxBalancedDiskPercent))
 	return m
 }
 

@@ -191,7 +191,7 @@ func (p *planner) startMove(m *move) bool {
 func describePurpose(m *move) string {
 	purposes := [termCount]string{
 		missingVoters:   "replace a lost replica",
-		stalledVoters:   "replace a voter on a full disk or in a crash loop",
+		stalledVoters:   "replace a stalled voter",
 		drainingVoters:  "drain a node",
 		singleZone:      "fill a missing zone",
 		lastingCutLinks: "replace a voter behind a cut link",
@@ -216,14 +216,15 @@ func (s *shardPlan) findVoter(node *nodePlan) *ReplicaView {
 	return s.Voters[slices.IndexFunc(s.Voters, func(voter *ReplicaView) bool { return voter.Node == node.NodeView })]
 }
 
-// findStalledVoter returns a member that lags on a full disk, has an exhausted one or is in a crash loop, or nil. It may
-// never catch up, and until it does no other voter of the shard can move.
-func (s *shardPlan) findStalledVoter() *nodePlan {
-	for _, member := range s.members {
-		if member.isInCrashLoop || s.Leader != nil && member.Report.GetDiskFull() && slices.ContainsFunc(s.Voters, func(voter *ReplicaView) bool {
-			return voter.Node == member.NodeView && (!s.isInSync(voter) || member.Report.DiskExhausted)
-		}) {
-			return member
+// findStalledVoter returns a member that may never catch up, or nil: one that lags on a full disk or without progress, has an
+// exhausted disk, or is in a crash loop. Until it does, no other voter of the shard can move.
+func (p *planner) findStalledVoter(shard *shardPlan) *nodePlan {
+	for _, voter := range shard.Voters {
+		node, progress := p.getNode(voter), p.history.laggingVoters[replicaKey{shard.Descriptor.ShardId, voter.id}]
+		lacksSpace := shard.Leader != nil && node.Report.GetDiskFull() && (!shard.isInSync(voter) || node.Report.DiskExhausted)
+		isStalled := lacksSpace || node.isInCrashLoop || hasLasted(progress.reachedAt, p.policy.ReplaceSilentDelay, p.now)
+		if isStalled && slices.Contains(shard.members, node) {
+			return node
 		}
 	}
 	return nil

@@ -178,7 +178,7 @@ func newPlanner(view *ClusterView, past *History, now time.Time) *planner {
 		if shard.Leader != nil && shard.Descriptor.ShardId != wire.MetadataShardID {
 			p.getProjectedLeader(shard).leaderCount++
 		}
-		shard.stalledVoter = shard.findStalledVoter()
+		shard.stalledVoter = p.findStalledVoter(shard)
 		p.meanLoad += topology.ReplicationFactor * (1 + shard.weight) / float64(len(p.nodes))
 		p.InProgress = p.InProgress || shard.Descriptor.IsJoint() && shard.IsAvailable()
 	}

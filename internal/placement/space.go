@@ -14,22 +14,12 @@ const (
 	maxBalancedDiskPercent = 75
 )
 
-// estimateCopyBytes returns the least estimate of any voter for a new replica, which includes the least uncompacted garbage.
-func (s *ShardView) estimateCopyBytes() (sizeBytes uint64, isKnown bool) {
-	for _, voter := range s.Voters {
-		if usage := s.getUsage(voter); usage != nil && (!isKnown || usage.SizeBytes+usage.UnflushedBytes < sizeBytes) {
-			sizeBytes, isKnown = usage.SizeBytes+usage.UnflushedBytes, true
-		}
-	}
-	return sizeBytes, isKnown
-}
-
 // measureShards sets the sizes and weights of the shards, and the bytes of their nodes. A data shard that has not been measured
 // counts as the largest.
 func (p *planner) measureShards() {
 	var maxSizeBytes uint64
 	for _, shard := range p.shards {
-		shard.sizeBytes, shard.hasSize = shard.estimateCopyBytes()
+		shard.sizeBytes, shard.hasSize = shard.GetSizeBytes()
 		maxSizeBytes = max(maxSizeBytes, shard.sizeBytes)
 	}
 	for _, shard := range p.shards {

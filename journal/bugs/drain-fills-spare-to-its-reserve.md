@@ -9,7 +9,7 @@ was full a second after the drain, and 7 of 9 shards stayed under-replicated. Af
 
 **Fix.** Drains and repairs prefer a node that keeps 1.5 reserves (`lacksMargin`), even in another zone. A node with less is used only if there is no such node.
 
-**Tests.** `controller.TestDrainAndRepairLeaveSpaceForTheLog`, `TestMovesEndWithInexactSizes` and `TestEquallyLowDisksMoveNothing`. On real processes no shard was under-replicated
+**Tests.** `placement.TestDrainAndRepairLeaveSpaceForTheLog`, `TestMovesEndWithInexactSizes` and `TestEquallyLowDisksMoveNothing`. On real processes no shard was under-replicated
 and no put failed. The spare used about 15 MiB beyond its shards, a fifth of its reserve.
 
 **Rejected, by reasoning.** Moving a current voter off a full disk into another voter's zone. A shard beside a full disk only refuses puts after a further failure, but one with two voters

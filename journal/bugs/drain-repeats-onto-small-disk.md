@@ -11,7 +11,7 @@ not finish. Commit 4106fe7 added 247.
 A repair takes such a node last, because it also promotes a learner on a full disk. The shards in transfer are only estimated, and are partly in the free space already, so they
 exclude no node: `addLearner` waits for them, and the shard keeps its zone if it fits afterwards.
 
-**Tests.** `controller.TestMovesPreferSpaceToAZone`, `TestOnlyARepairFillsTheSoleSpare` and `TestDrainAwaitsTransfersBeforeItGivesUpAZone`. On real processes, the drain of three shards ended after
+**Tests.** `placement.TestMovesPreferSpaceToAZone`, `TestOnlyARepairFillsTheSoleSpare` and `TestDrainAwaitsTransfersBeforeItGivesUpAZone`. On real processes, the drain of three shards ended after
 3 to 9 learners in one run each with 1.15, 1.3, 1.38, 1.42, 1.5 and 1.8 reserves free. The surplus ones were presumably added while the estimate of a shard's size was too low; that was not traced.
 
 **Cost.** A shard that fits nowhere in its zone gets two voters in another, which the status reports. If it fits nowhere at all, or its size is overestimated, the drain waits, and

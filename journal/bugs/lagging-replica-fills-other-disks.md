@@ -9,7 +9,7 @@ The snapshots filled those nodes, and a shard with two full nodes refuses puts. 
 
 **Fix.** That replacement takes no node that the shard would make full. Repairs, drains, crash loops and exhausted disks still take any node that is not full.
 
-**Tests.** `controller.TestLaggingReplicaMovesToNoDiskThatItWouldFill`. In two runs of the script, 0 of 2,640 puts were refused after its first 20 s, and 1 and 7 within them.
+**Tests.** `placement.TestLaggingReplicaMovesToNoDiskThatItWouldFill`. In two runs of the script, 0 of 2,640 puts were refused after its first 20 s, and 1 and 7 within them.
 Those came with the dips, as did bddeed1's, which fits the documented rule that a leader below half a reserve refuses writes until it has handed over. With the disk at 0.9 reserves, none was refused even without the fix.
 
 **Cost.** If the shard's size is overestimated, the move waits although it would fit. The shard has two current voters meanwhile.

@@ -9,6 +9,6 @@
 
 **Fix.** `expectsBetterZone` ignores a node that the shard would fill, by the same rule as [the drain](drain-repeats-onto-small-disk.md).
 
-**Test.** `controller.TestMovesPreferSpaceToAZone`. On real processes, every shard was fully replicated at the end of one run of 70 s, and none of 1,141 puts failed.
+**Test.** `placement.TestMovesPreferSpaceToAZone`. On real processes, every shard was fully replicated at the end of one run of 70 s, and none of 1,141 puts failed.
 
 **Cost.** That of the drain's fix.

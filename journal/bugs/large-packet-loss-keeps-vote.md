@@ -1,4 +1,4 @@
-# A node behind a path that drops large packets keeps its vote (open)
+# A node behind a path that drops large packets keeps its vote
 
 **Found by** the model-run test that checks recorded histories under faults, with the [lossy links](lossy-replication-keeps-leaderships.md).
 
@@ -16,4 +16,6 @@
 **What a fix needs.** Heartbeats must carry each direction's ping result, because a node cannot tell a fault of its outgoing path from one of all paths. Silence may count only
 while the other two voters' link passes pings in both directions, so that a common fault which starts or ends unevenly moves nothing. A promotion must wait for a passed ping in each direction, and a log line must name the cause.
 
-**Test.** `TestExpectedFailureNodeWithLargePacketLossKeepsVote`.
+**Closed** by [the placement objective](../placement-objective.md). It needed no probe: a voter that is the only one to lag, and has made no progress for 2 minutes, moves to a spare.
+If all paths drop large packets, nothing commits and no voter lags. A node that only loses its outgoing large packets keeps up, and stays.
+Test: `sim.TestVoterWithLargePacketLossIsReplaced`.

@@ -1,4 +1,4 @@
-# The spare that takes a shard's last copy outside a zone can fill (open)
+# The spare that takes a shard's last copy outside a zone can fill
 
 **Found by** a model-run test of [the ranking of targets](margin-takes-last-zone.md), which caused it.
 
@@ -7,9 +7,9 @@ under-replicated. After a further kill, 34 to 56% of the puts failed. With unflu
 
 **Cause.** If both other voters share a zone, a node outside it is accepted down to its reserve, with no space for the Raft log.
 
-**Fix.** Not attempted, for lack of time. The ranking stays, because the bug that it fixes left shards with no copy outside a zone, and bddeed1 also fills a
+**At first.** No fix was attempted, for lack of time. The ranking stays, because the bug that it fixes left shards with no copy outside a zone, and bddeed1 also fills a
 small spare. A smaller margin for the last outside copy is untried.
 
-**Test.** `TestExpectedFailureLastCopyOutsideAZoneFillsSpare`.
-
 **Cost.** Writes are refused after one more failure. None is lost.
+
+**Closed** by [the placement objective](../placement-objective.md). No drain takes a node past the growth that it reports. Test: `placement.TestLastCopyOutsideAZoneLeavesSpaceForTheGrowth`.

@@ -10,7 +10,7 @@
 The timeout restarts when those bytes rise or the learner's lag reaches a new minimum, and pauses during such a wait. Attempts that keep
 failing at one point are therefore still bounded. A transfer ends when its follower is removed.
 
-**Tests.** `sim.TestRepairOutlastsTheLearnerTimeout` and `TestSnapshotEndsWhenItsFollowerIsRemoved`. `controller.TestStuckLearnerIsRemovedAndRetried` keeps the bound.
+**Tests.** `sim.TestRepairOutlastsTheLearnerTimeout` and `TestSnapshotEndsWhenItsFollowerIsRemoved`. `placement.TestStuckLearnerIsRemovedAndRetried` keeps the bound.
 
 **Cost.** A field in the replica report, which a leader of an earlier release lacks. A sender's full report is sent in every round while its transfers
 advance. A retry that needs over 30 minutes to reach the point of the previous failure starts again once. Not measured.

@@ -11,6 +11,6 @@ status gave no reason. One more death stopped every shard.
 then delayed the next repair by 2 minutes.) An outage postpones a node's replacement until it has been down for 10 minutes, by the
 leader's timer or the controller's, so a new controller does not start again. The status names the outage and `node remove`, which ends the wait.
 
-**Tests.** `controller.TestSuccessiveDeathsAreNoOutage`, `TestDrainedAndStoppedNodesAreNoOutage`, `TestOutageDelayIsNamedAndBounded` and `sim.TestRepairFollowsTheLastDeathInAZone`.
+**Tests.** `placement.TestSuccessiveDeathsAreNoOutage`, `TestDrainedAndStoppedNodesAreNoOutage`, `TestOutageDelayIsNamedAndBounded` and `sim.TestRepairFollowsTheLastDeathInAZone`.
 
 **Cost.** A zone that is down for over 10 minutes is copied to the other zones, as far as their nodes are not full, and moves back when it returns.

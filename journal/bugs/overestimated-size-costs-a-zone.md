@@ -1,4 +1,4 @@
-# An overestimated size cost a shard its third zone for good (partly open)
+# An overestimated size cost a shard its third zone for good
 
 **Found by** the model-run test of [the choice of targets by free space](drain-repeats-onto-small-disk.md), which caused it.
 
@@ -10,9 +10,12 @@ The shard stayed in two zones after the estimate had fallen to 57 MiB.
 **Fix.** Both use `lacksMargin`: 1.5 reserves plus the shard's own size. The shard returns as soon as a drain would choose that node. No move gives up a zone unless its source drains,
 has failed or is left behind, so a changing estimate cannot move a shard back and forth.
 
-**Tests.** `controller.TestShardReturnsToItsZoneOnceItsSizeIsCorrected` and `TestMovesEndWithInexactSizes`.
+**Tests.** `placement.TestShardReturnsToItsZoneOnceItsSizeIsCorrected` and `TestMovesEndWithInexactSizes`.
 
-**Open.** The shard above still stays in two zones, because it would leave the spare 1.14 reserves, which [writes use up](drain-fills-spare-to-its-reserve.md). Release bddeed1 put it there.
-`TestExpectedFailureShardWithoutMarginLeavesItsZone` shows it. A margin that admits this shard, 10 MiB, is less than the 15 MiB that writes took on such a disk.
+**What remained.** The shard above still stays in two zones, because it would leave the spare 1.14 reserves, which [writes use up](drain-fills-spare-to-its-reserve.md). Release bddeed1 put it there.
+A margin that admits this shard, 10 MiB, is less than the 15 MiB that writes took on such a disk.
 
 **Cost.** An overestimate costs a second copy of the shard, and a drain onto a sole spare waits for the compaction.
+
+**Closed** by [the placement objective](../placement-objective.md). A shard keeps its zone if it fits beside the growth that the node reports, about a quarter of the reserve on a small disk.
+The shard above still does not, and rightly so. Test: `placement.TestShardKeepsItsZoneExactlyIfItFitsBesideTheGrowth`.

@@ -9,6 +9,6 @@
 **Fix.** A learner that is not ready and behind a cut link is no candidate while a healthy node has working links to the voters. The repair adds a learner there, and promotes the first that is ready.
 The rule applies once the learner's node has been healthy for 20 s, because the peers of a node that has just returned may not have reached it yet.
 
-**Test.** `controller.TestRepairReplacesALearnerBehindACutLink`.
+**Test.** `placement.TestRepairReplacesALearnerBehindACutLink`.
 
 **Cost.** One more copy of the shard. Without a second spare [the repair waits](sole-spare-behind-cut-link.md).

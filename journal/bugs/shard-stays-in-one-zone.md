@@ -1,4 +1,4 @@
-# A shard stays in one zone beside a node without the margin (open)
+# A shard stays in one zone beside a node without the margin
 
 **Found by** a model-run test of [the ranking of targets](margin-takes-last-zone.md).
 
@@ -7,9 +7,9 @@ free, and got none back.
 
 **Cause.** A move into a missing zone requires 1.5 reserves beyond the shard, also if all voters are in one zone.
 
-**Fix.** Not attempted. Without the margin the node could fill, lose the replica as left behind, and get it again, and there was no time to test a rule against
+**At first.** No fix was attempted. Without the margin the node could fill, lose the replica as left behind, and get it again, and there was no time to test a rule against
 that. The status names the shards.
 
-**Test.** `TestExpectedFailureShardStaysInOneZoneBesideNodeWithoutMargin`.
-
 **Cost.** Such a shard has no copy outside its zone until the node has the space.
+
+**Closed** by [the placement objective](../placement-objective.md). The margin ranks below the zones. Test: `placement.TestShardLeavesItsOnlyZoneForANodeWithoutTheMargin`.

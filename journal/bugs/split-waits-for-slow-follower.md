@@ -9,6 +9,6 @@
 **Fix.** A quorum must be caught up, and the other voter must follow the log, however slowly. A split still waits for a voter that is down, needs a snapshot or is left behind on a full disk,
 because the child would start with a replica to copy. The status names each of these.
 
-**Tests.** `sim.TestShardSplitsBesideASlowFollower` and `controller.TestLargeShardSplitsBesideASlowVoter`.
+**Tests.** `sim.TestShardSplitsBesideASlowFollower` and `placement.TestLargeShardSplitsBesideASlowVoter`.
 
 **Cost.** Like its parent, the child has two current voters until the slow one reaches the split.

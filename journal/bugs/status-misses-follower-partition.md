@@ -9,6 +9,6 @@
 **Fix.** A shard is under-replicated while two of its live voters refuse each other's connections, have been silent for 1 s, or have not
 answered since one of them started. The same holds while the gateways reach fewer than two voters. The cause names the nodes.
 
-**Tests.** `sim.TestStatusReportsPartitionBetweenFollowers`, `controller.TestStatusChecksTheLinkBetweenFollowers` and `TestStatusRequiresTwoVotersThatGatewaysReach`.
+**Tests.** `sim.TestStatusReportsPartitionBetweenFollowers`, `placement.TestStatusChecksTheLinkBetweenFollowers` and `TestStatusRequiresTwoVotersThatGatewaysReach`.
 
 **Cost.** A rolling restart waits until such a link is repaired. The controller moves no replica because of it.

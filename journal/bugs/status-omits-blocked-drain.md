@@ -9,7 +9,7 @@
 **Fix.** If a voter must move and every healthy node is rejected for a cut link or for its space, each gets an `exclusion_cause` with the shard, the source and the reason.
 No report shows a cut link between the controller's node and a spare without peers, so the status asks that node to relay a report request to the spare.
 
-**Tests.** `controller.TestStatusExplainsADrainAcrossACutLink`, `TestStatusExplainsADrainAcrossTheControllersCutLink` and `TestStatusExplainsADrainWithoutSpace`.
+**Tests.** `placement.TestStatusExplainsADrainAcrossACutLink`, `TestStatusExplainsADrainAcrossTheControllersCutLink` and `TestStatusExplainsADrainWithoutSpace`.
 
 **Cost.** No new field or method. While a drain waits, a status makes up to four more calls, which take 500 ms if the link is cut. With more than four such spares it makes none,
 and so does not explain a controller that reaches none of them.

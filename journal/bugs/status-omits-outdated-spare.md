@@ -4,5 +4,5 @@
 - **How it showed:** shards stayed under-replicated beside a live, active and empty node, and `kvgate status` named only the lost voter.
 - **Cause:** the planner skips a node that cannot apply the cluster's entry version, but the status said so only for that node's replicas.
 - **Fix:** the node's `exclusion_cause` names its release's entry version and says to upgrade it.
-- **Test:** `controller.TestStatusNamesEmptyNodeOfEarlierRelease`.
+- **Test:** `placement.TestStatusNamesEmptyNodeOfEarlierRelease`.
 - **Cost:** none.

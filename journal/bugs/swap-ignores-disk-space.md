@@ -9,6 +9,6 @@
 **Fix.** Each half of a swap must leave its target 1.5 reserves, as other optional moves do. It counts the shard's own size and not the largest one's, so that a node that is
 short of space can still exchange a large shard for a small one.
 
-**Test.** `controller.TestSwapsRequireSpaceOnBothNodes`.
+**Test.** `placement.TestSwapsRequireSpaceOnBothNodes`.
 
 **Cost.** A node with less than 1.5 reserves free takes part in no swap.

@@ -10,6 +10,6 @@ parent's damaged rows until its own daily checksum. A backup that met a corrupt 
 **Fix.** The mark is `ShardState.is_corrupt`, flushed before it is reported, so a child inherits it. A checksum's verdict also covers the shards that were
 split off after its index. A snapshot does not carry the mark over, or a shard without any correct replica could never be rebuilt. The refusal of a backup names the cause.
 
-**Test.** `TestMarkSurvivesSplitAndPowerLoss`, `controller.TestVerdictOfChecksumCoversLaterSplits`, `TestRepairKeepsOnlyCorrectReplicaWhileItIsDown`.
+**Test.** `TestMarkSurvivesSplitAndPowerLoss`, `placement.TestVerdictOfChecksumCoversLaterSplits`, `TestRepairKeepsOnlyCorrectReplicaWhileItIsDown`.
 
 **Cost.** One flush per mark.

@@ -8,6 +8,6 @@
 
 **Fix.** Neither starts for a shard with a member that must move.
 
-**Test.** `controller.TestWaitingDrainStartsNoOtherMoveOfItsShards`.
+**Test.** `placement.TestWaitingDrainStartsNoOtherMoveOfItsShards`.
 
 **Cost.** None known: those moves could not complete.

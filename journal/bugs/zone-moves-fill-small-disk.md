@@ -8,6 +8,6 @@
 
 **Fix.** It requires as much space as rebalancing does. Swaps still have no such check.
 
-**Test.** `controller.TestZoneMovesRequireSpaceOnTheTarget`.
+**Test.** `placement.TestZoneMovesRequireSpaceOnTheTarget`.
 
 **Cost.** Two replicas stay in one zone until a node of the missing zone has 1.5 reserves plus the size of the largest shard.

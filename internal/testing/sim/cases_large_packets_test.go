@@ -3,7 +3,6 @@ package sim_test
 import (
 	"context"
 	"net"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/transport"
-	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const pathMTUBytes = 1400
@@ -73,24 +71,24 @@ func TestLargePacketLossOnAllLinksStopsNoSmallWrite(t *testing.T) {
 	}, filter.configureStorage)
 }
 
-// See journal/bugs/large-packet-loss-keeps-vote.md.
-func TestExpectedFailureNodeWithLargePacketLossKeepsVote(t *testing.T) {
+func TestVoterWithLargePacketLossIsReplaced(t *testing.T) {
 	var filter largePacketFilter
-	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+	runScenario(t, sim.Options{ShardCount: 1}, func(t *testing.T, s *scenario) {
+		s.addReadyStorage()
 		s.TransferLeadership(1, "s1")
-		filter.matchesLink.Store(new(func(from, to string) bool { return (from == "s0") != (to == "s0") }))
+		filter.matchesLink.Store(new(func(from, to string) bool { return (from == "s2") != (to == "s2") }))
 		stopWrites := s.startLoop(time.Second, func() { _ = s.putValue(s.getUnusedKey(), 4<<10) })
-		time.Sleep(time.Minute)
+		time.Sleep(3 * time.Minute)
 		stopWrites()
-		replicas := s.GetReplicas(1)
-		if replicas["s0"].GetAppliedIndex() >= replicas["s1"].GetAppliedIndex() {
-			t.Fatalf("replicas=%v, expected s0 to be behind s1", replicas)
+		if s.hasVoter("s2") || !s.hasVoter("s3") {
+			t.Fatalf("replicas=%v, expected a voter on s3 instead of s2", s.GetReplicas(1))
 		}
-		if slices.ContainsFunc(replicas["s1"].GetShard().GetReplicas(), func(member *wire.Replica) bool { return member.Role == wire.RoleLearner }) {
-			t.Error("shard 1 has a learner, so the known issue is gone")
-		}
+		s.Crash("s1")
+		time.Sleep(5 * time.Second)
+		s.putValues(5, 4<<10, time.Second)
 
 		filter.matchesLink.Store(nil)
+		s.Restart("s1")
 		s.WaitHealthy(recoveryTimeout)
 		s.verifyValues()
 	}, filter.configureStorage)

@@ -61,3 +61,35 @@ func findSnapshotProgress(leader *wire.ReplicaReport, replicaID uint64) *wire.Sn
 	}
 	return nil
 }
+
+// voterProgress is the position of a lagging voter, which has not changed since reachedAt.
+type voterProgress struct {
+	position  [3]uint64
+	reachedAt time.Time
+}
+
+// observeLaggingVoters tracks each healthy voter that is the only one to lag. A path that drops large packets shows in no other way,
+// because heartbeats are small. If every path drops them, no entry commits and no voter lags.
+func (h *History) observeLaggingVoters(view *ClusterView, now time.Time) {
+	laggingVoters := map[replicaKey]voterProgress{}
+	for _, shard := range view.Shards {
+		if shard.Leader == nil || len(shard.Leader.Report.LaggingReplicaIds) == 0 {
+			continue
+		}
+		for _, voter := range shard.Voters {
+			snapshot := findSnapshotProgress(shard.Leader.Report, voter.id)
+			if shard.isInSync(voter) || !voter.Node.isHealthy() || snapshot.GetQueued() ||
+				CountMatches(shard.Voters, shard.isInSync) < len(shard.Voters)-1 {
+				continue
+			}
+			key := replicaKey{shard.Descriptor.ShardId, voter.id}
+			position := [3]uint64{voter.Report.GetLastLogIndex(), voter.Report.GetAppliedIndex(), snapshot.GetMaxSentBytes()}
+			progress, found := h.laggingVoters[key]
+			if !found || progress.position != position {
+				progress = voterProgress{position, now}
+			}
+			laggingVoters[key] = progress
+		}
+	}
+	h.laggingVoters = laggingVoters
+}
