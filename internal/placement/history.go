@@ -96,7 +96,9 @@ func (h *History) observeNodes(view *ClusterView, now time.Time) {
 	elapsed := now.Sub(h.epoch)
 	for _, node := range view.Nodes {
 		previous := h.nodes[node.Id]
-		current := nodeHistory{incarnation: cmp.Or(node.Report.GetIncarnation(), previous.incarnation), runs: previous.runs, crashLoopTime: node.crashLoopTime}
+		current := nodeHistory{
+			incarnation: cmp.Or(node.Report.GetIncarnation(), previous.incarnation), runs: previous.runs, crashLoopTime: node.crashLoopTime,
+		}
 		if startedAt := current.runs.Update(elapsed, node.IsLive(), current.incarnation != previous.incarnation); startedAt != 0 {
 			current.crashLoopTime = max(current.crashLoopTime, elapsed-startedAt)
 		}

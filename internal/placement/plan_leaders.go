@@ -31,7 +31,9 @@ func (p *planner) rebalanceLeaders() {
 			}
 		}
 	}
-	p.relayLeader(balanceable)
+	if slices.ContainsFunc(p.nodes, func(node *nodePlan) bool { return node.isStable && isImbalanced(maxLeaderCount, node.leaderCount) }) {
+		p.relayLeader(balanceable)
+	}
 }
 
 // relayLeader evens out two nodes that no single transfer connects, with two transfers through a third

@@ -97,12 +97,16 @@ func (p *planner) findBestMove(shard *shardPlan, sources []*nodePlan) *move {
 	current := scoreVoters(shard, shard.members, maxDiskPercent)
 	var best move
 	for _, source := range sources {
+		remaining := scoreVoters(shard, excludeNode(shard.members, source), maxDiskPercent)
+		if source != nil && slices.Equal(remaining[missingVoters+1:], current[missingVoters+1:]) {
+			continue // It has no part in any defect.
+		}
 		for _, target := range p.nodes {
 			if !p.isEligible(shard, source, target) {
 				continue
 			}
 			m := p.scoreMove(shard, source, target, false)
-			isPossible := shard.mustMoveFrom(m.source) || m.score[targetIsAbsent] == 0
+			isPossible := shard.mustMoveFrom(source) || m.score[targetIsAbsent] == 0
 			if isPossible && slices.Compare(m.score[:], current[:]) < 0 && (best.target == nil || p.isPreferred(&m, &best)) {
 				best = m
 			}
@@ -203,6 +207,9 @@ func describePurpose(m *move) string {
 		if m.score[term] < count {
 			return purposes[term]
 		}
+	}
+	if !isImbalanced(m.source.voterCount, m.target.voterCount) {
+		return "balance size and writes"
 	}
 	return "balance replicas"
 }

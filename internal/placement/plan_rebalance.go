@@ -77,24 +77,22 @@ func (p *planner) rebalanceReplicas() {
 	for len(targets) > 0 {
 		target := slices.MinFunc(targets, func(a, b *nodePlan) int { return cmp.Compare(a.getLoad(), b.getLoad()) })
 		waiting := waitingByZone[target.zoneIndex]
-		var moves []move
-		if !target.isMoveSource && (waiting == nil || !areImbalanced(target, waiting)) {
-			moves = p.listBalancingMoves(groups, target)
-		}
-		if !slices.ContainsFunc(moves, func(m move) bool { return p.startMove(&m) }) {
+		if target.isMoveSource || waiting != nil && areImbalanced(target, waiting) {
 			targets = excludeNode(targets, target)
-			if len(moves) > 0 && waiting == nil {
+			continue
+		}
+		if group, source := p.chooseBalancingSource(groups, target); group == nil || !p.startBalancingMove(group, source, target) {
+			targets = excludeNode(targets, target)
+			if group != nil && waiting == nil {
 				waitingByZone[target.zoneIndex] = target
 			}
 		}
 	}
 }
 
-// listBalancingMoves returns the improvements to target from the group and source with the least computeMoveCost, the best first.
+// chooseBalancingSource returns the group and member with the least computeMoveCost that have an improvement to target, or nil.
 // It exceeds MaxPeerCount only for a target with less than three quarters of the source's load.
-func (p *planner) listBalancingMoves(groups []*shardGroup, target *nodePlan) []move {
-	var bestGroup *shardGroup
-	var bestSource *nodePlan
+func (p *planner) chooseBalancingSource(groups []*shardGroup, target *nodePlan) (bestGroup *shardGroup, bestSource *nodePlan) {
 	var bestCost float64
 	for _, group := range groups {
 		if slices.Contains(group.members[:], target) || p.hasCutLink(group.members[:], target) {
@@ -110,29 +108,37 @@ func (p *planner) listBalancingMoves(groups []*shardGroup, target *nodePlan) []m
 			if bestGroup != nil && cost >= bestCost {
 				continue
 			}
-			if _, exceedsLimit := p.countNewPeers(group.members[:], source, target); exceedsLimit && 4*target.getLoad() >= 3*source.getLoad() {
+			_, exceedsLimit := p.countNewPeers(group.members[:], source, target)
+			if exceedsLimit && 4*target.getLoad() >= 3*source.getLoad() {
 				continue
 			}
-			for range p.iterateImprovements(group, source, target) {
+			for range p.iterateImprovements(group.shards, source, target) {
 				bestGroup, bestSource, bestCost = group, source, cost
 				break
 			}
 		}
 	}
-	if bestGroup == nil {
-		return nil
-	}
-	// A shard that the source does not lead needs no leadership transfer.
-	isLeader := func(m move) int { return toInt(m.shard.Leader.Node == m.source.NodeView) }
-	return slices.SortedStableFunc(p.iterateImprovements(bestGroup, bestSource, target), func(a, b move) int {
-		return cmp.Or(isLeader(a)-isLeader(b),
-			cmp.Compare(computeBalanceGain(b.shard, b.source, target), computeBalanceGain(a.shard, a.source, target)))
-	})
+	return bestGroup, bestSource
 }
 
-func (p *planner) iterateImprovements(group *shardGroup, source, target *nodePlan) iter.Seq[move] {
+// startBalancingMove reports whether it started to move one of the group's shards. It prefers a shard that source does not lead,
+// which needs no leadership transfer, and then the highest gain.
+func (p *planner) startBalancingMove(group *shardGroup, source, target *nodePlan) bool {
+	shards := slices.SortedStableFunc(slices.Values(group.shards), func(a, b *shardPlan) int {
+		return cmp.Or(toInt(a.Leader.Node == source.NodeView)-toInt(b.Leader.Node == source.NodeView),
+			cmp.Compare(computeBalanceGain(b, source, target), computeBalanceGain(a, source, target)))
+	})
+	for m := range p.iterateImprovements(shards, source, target) {
+		if p.startMove(&m) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *planner) iterateImprovements(shards []*shardPlan, source, target *nodePlan) iter.Seq[move] {
 	return func(yield func(move) bool) {
-		for _, shard := range group.shards {
+		for _, shard := range shards {
 			if shard.hasStep || !p.isEligible(shard, source, target) {
 				continue
 			}

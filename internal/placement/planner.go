@@ -148,9 +148,10 @@ func newPlanner(view *ClusterView, past *History, now time.Time) *planner {
 		observed := past.nodes[node.Id]
 		isInCrashLoop := observed.crashLoopTime >= p.policy.ReplaceRefusedDelay
 		p.nodes = append(p.nodes, &nodePlan{
-			NodeView:      node,
-			zoneIndex:     slices.Index(zones, node.Zone),
-			isStable:      hasLasted(observed.healthySince, p.policy.StableDelay, now) && !node.isEvicted() && observed.crashLoopTime == 0 && !node.isDisconnected,
+			NodeView:  node,
+			zoneIndex: slices.Index(zones, node.Zone),
+			isStable: hasLasted(observed.healthySince, p.policy.StableDelay, now) && !node.isEvicted() &&
+				observed.crashLoopTime == 0 && !node.isDisconnected,
 			isInCrashLoop: isInCrashLoop,
 			silences:      map[*nodePlan]time.Duration{},
 			mayReturn: !node.IsLive() && !node.HasDeparted() && !node.isDraining() && !isInCrashLoop &&
@@ -271,6 +272,8 @@ func (p *planner) destroySuperseded(replicas []supersededReplica) {
 			NodeId: replica.Node.Id, ShardId: replica.Report.ShardId,
 			Action: &wire.ShardAdminRequest_DestroyRemovedReplica{DestroyRemovedReplica: replica.proof},
 		}
-		p.Steps = append(p.Steps, Step{Address: replica.Node.Address, Request: request, Subject: replica.Node.Node, Description: "destroy a replica of a discarded split"})
+		p.Steps = append(p.Steps, Step{
+			Address: replica.Node.Address, Request: request, Subject: replica.Node.Node, Description: "destroy a replica of a discarded split",
+		})
 	}
 }

@@ -395,6 +395,11 @@ func BenchmarkPlanRound(b *testing.B) {
 	for name, prepare := range map[string]func(*modelCluster){
 		"balanced": func(*modelCluster) {},
 		"repair":   func(m *modelCluster) { m.WipeNode(m.State.Nodes[0]) },
+		"two zones": func(m *modelCluster) {
+			for _, node := range m.State.Nodes {
+				node.Zone = min(node.Zone, "zone-1")
+			}
+		},
 		"doubled": func(m *modelCluster) {
 			for range 120 {
 				m.AddNode(3)

@@ -133,7 +133,8 @@ func (c *seededCluster) checkFaultTolerance(request *wire.ShardAdminRequest) {
 	nextZoneCount, nextCutCount := c.describeVoters(shard.Descriptor, change.DemoteReplicaId, change.PromoteReplicaId)
 	isDrain := c.State.FindNode(shard.Descriptor.FindReplica(change.DemoteReplicaId).NodeId).State == wire.NodeState_NODE_STATE_DRAINING
 	if nextCutCount > 0 || nextZoneCount < zoneCount && !isDrain && (cutCount == 0 || nextZoneCount == 1) {
-		c.T.Fatalf("request={%v} changes zone_count from %d to %d and cut_count from %d to %d", request, zoneCount, nextZoneCount, cutCount, nextCutCount)
+		c.T.Fatalf("request={%v} changes zone_count from %d to %d and cut_count from %d to %d",
+			request, zoneCount, nextZoneCount, cutCount, nextCutCount)
 	}
 }
 
