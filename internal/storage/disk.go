@@ -24,6 +24,9 @@ const (
 	maxPendingLogBytes = 128 << 20
 	// diskBytesPerLogByte counts an entry in the log and again in a table.
 	diskBytesPerLogByte = 2
+	// uncompactedMemTableCount is how many memtables are flushed before a compaction has dropped the rows that they overwrite.
+	// See journal/placement-objective.md.
+	uncompactedMemTableCount = 5
 )
 
 // A diskBudget has the amounts of free space below which a node changes its behavior, in the order in
@@ -181,15 +184,14 @@ func (n *Node) estimateFreeBytes() int64 {
 }
 
 // projectGrowthBytes returns the space that a disk needs above its reserve, if replicas take the rest, to stay below full.
-// The log keeps getMinLogBytes on any disk. The current memtable and the one before it become tables before a compaction drops
-// the rows that they overwrite. The reserve grows with the store.
+// The log keeps getMinLogBytes on any disk. The reserve grows with the store.
 func (n *Node) projectGrowthBytes() uint64 {
 	budget := n.disk.getBudget()
 	logBytes := max(budget.getMinLogBytes()-n.log.SizeBytes(), 0)
 	statistics := n.store.Statistics()
 	finalReserveBytes := (int64(statistics.DiskBytes) + int64(n.disk.freeBytes.Load())) / (storeBytesPerReserveByte + 1)
 	reserveGrowthBytes := max(min(finalReserveBytes, n.disk.maxReserveBytes)-budget.reserveBytes, 0)
-	return uint64(logBytes+reserveGrowthBytes) + 2*statistics.MemTableBytes
+	return uint64(logBytes+reserveGrowthBytes) + uncompactedMemTableCount*statistics.MemTableBytes
 }
 
 // getWritePressure returns why the node cannot take more writes now, or "".

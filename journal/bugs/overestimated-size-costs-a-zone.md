@@ -17,5 +17,5 @@ A margin that admits this shard, 10 MiB, is less than the 15 MiB that writes too
 
 **Cost.** An overestimate costs a second copy of the shard, and a drain onto a sole spare waits for the compaction.
 
-**Closed** by [the placement objective](../placement-objective.md). A shard keeps its zone if it fits beside the growth that the node reports, about a quarter of the reserve on a small disk.
+**Closed** by [the placement objective](../placement-objective.md). A shard keeps its zone if it fits beside the growth that the node reports, about 3/8 of the reserve on a small disk and a fifth on a large one.
 The shard above still does not, and rightly so. Test: `placement.TestShardKeepsItsZoneExactlyIfItFitsBesideTheGrowth`.

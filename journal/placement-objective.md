@@ -1,0 +1,77 @@
+# One objective for every replica move
+
+## Problem
+
+Six functions started moves (repair, drain, missing zone, full disk, counts, swaps) under five rankings, and a learner did not record its
+purpose. Each fix of one ranking broke another: a margin for drains cost shards their zones, and the exception for the last copy outside a zone
+filled the spare again. Seven known issues came from that. The figures below are from the planner's model, and count decisions.
+
+## Design
+
+`placement/objective.go` scores a replica set with one tuple, and `docs/shards.md` lists its terms. The imbalance comes last: the sum of the
+squares of each node's replica count and weight (size plus sustained writes).
+
+- **Terms about the target are 0 for the current set.** They only make a move look worse, so each move lowers the other terms and moves end.
+  Their rank says what they may block: an overflow blocks all but a repair, and the margin of 1.5 reserves blocks nothing that gains a zone.
+- **A started move has lower thresholds,** and its target's space is not scored again, because the free space lacks a part of the copy.
+- **Two searches share the score.** A shard with a defect looks for its best target, and an unloaded node looks for its best shard.
+- **Single moves replace replica swaps.** A heavy shard leaves, and the counts then return a light one. No controller needs to remember a swap.
+- **A learner names the replica that it replaces.** A leader of beb1449a drops that field, and the learner then replaces its best source.
+- **Nodes project their growth:** the log's minimum, five memtables, and the rise of the reserve. With a reserve of 75 MiB that is 28 MiB.
+  For a node of beb1449a half a reserve is assumed. The planner adds the transfers, since only it knows the queued ones.
+- **Unequal disks get equal shares until they reach 75%.** Shares in proportion to capacity were rejected by reasoning: a disk ten times as large
+  would take ten times the writes while every disk is nearly empty. The cost is a second move for the replicas that a small disk later gives up.
+- **A lasting cut link outranks the third zone.** The shard then survives any one node, but two of its voters can be lost with one zone until the
+  link works. A cut between whole zones is exempt, because it would move a third of all data.
+
+## What the seeded clusters found
+
+`TestSeededClusters` draws nodes, zones, unequal shards and disks, faults, lost steps, earlier releases and a zone outage of a minute to a month.
+The first version passed every older test after two fixes, and failed about a third of these seeds.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| One shard moved to one node 85 times | The demoted voter counted as a started move, whose lower thresholds returned it | A learner older than a voter returns only to remove a defect of rank 1 to 6 |
+| Nodes gave up shards while they received one | Transfers and removed replicas lowered the usable space | Both are counted |
+| An exchange beside a link that had just been cut | Only the learner's links were checked | Every link of the new set |
+| A zone's balancing waited for good | Its best move needed a cut link | Such groups are skipped |
+
+In about 1% of seeds a light shard still visits one node twice, as the counts follow the weights. The test permits that and no third visit.
+
+## Results
+
+| | Before | After |
+| --- | --- | --- |
+| Copies for the growth from 3 to 12, 30 to 60 and 117 to 120 nodes | 569, 1,531, 274 | 569, 1,497, 276 |
+| Fullest of 12 nodes over the mean, from 1.56 | 1.13 after 12 copies | 1.13 after 15 |
+| Most of a lost node's 102 replicas that one of its 8 peers sends | 24 | 17 |
+| CPU of a round for 4,096 shards on 120 nodes: balanced, repair, two zones, 120 added nodes | 13, 11, 20, 24 ms | 10, 9, 21, 20 ms |
+| Lines of code in the package, and named numeric constants | 2,799 and 18 | 2,976 and 18 |
+
+The senders' figure comes from one rule: a shard whose leader has no free slot passes the leadership to its other voter. The 24 is of the new planner without that rule.
+The CPU times are medians of three alternating runs on a busy machine. Caching each shard's availability paid for the general search.
+
+The goals of less code and fewer constants were missed. The package also gained the rules for cut links, voters without progress, unequal disks, backoff,
+the order of shards and the choice of senders.
+
+## The growth, on real processes
+
+A drain moved 8 unflushed shards of 7 MiB towards a spare with a reserve of 75 MiB, beside a large one in another zone. Overwrites of 6 MB/s followed for 30 s.
+Each row is one run, and no put failed in any.
+
+| Memtables in the growth | Space above the reserve | Data shards taken | Least free space |
+| --- | --- | --- | --- |
+| 2 | 45 MiB | 4 | 73 MiB |
+| 5 | 45 MiB | 2 | 76 MiB |
+| 5 | 59 MiB | 4 | 76 MiB |
+| 5 | 91 MiB | 8 | 59 MiB |
+
+Level 0 is compacted at five sublevels, so two memtables were a wrong guess. The output of a compaction still takes a tightly filled disk into its reserve,
+which is what the reserve is for. The status then shows its shards as under-replicated, in 40 of 300 samples of the last row. That row needed 50 MiB, which
+the former margin of 37 MiB did not cover either.
+
+## What did not work
+
+Growth from 6 to 60 nodes in one step leaves some node with 19 to 24 peers under the old planner, by seed, and 17 to 25 under this one.
+Its test allows 20 at one seed. A penalty that grows with the excess, a reward for dropping a peer, and a strict preference for few new peers
+gave 18 to 25, 20 to 23 and 21 to 25, and were reverted. Only moves that shrink peer sets would fix that.
