@@ -3,6 +3,7 @@ package placement
 import (
 	"slices"
 
+	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -13,7 +14,7 @@ func (p *planner) rebalanceLeaders() {
 		if !p.acceptsTransfer(shard) {
 			continue
 		}
-		if !shard.Leader.Node.mayKeepLeaders() {
+		if !shard.Leader.Node.mayKeepLeaders() || !p.reachesReplicas(shard, p.getNode(shard.Leader)) {
 			if successor := p.chooseLeader(shard); successor != nil && p.getNode(successor).isStable {
 				p.transferLeadership(shard, successor, "transfer leadership off an unhealthy node")
 			}
@@ -30,7 +31,9 @@ func (p *planner) rebalanceLeaders() {
 			}
 		}
 	}
-	p.relayLeader(balanceable)
+	if slices.ContainsFunc(p.nodes, func(node *nodePlan) bool { return node.isStable && isImbalanced(maxLeaderCount, node.leaderCount) }) {
+		p.relayLeader(balanceable)
+	}
 }
 
 // relayLeader evens out two nodes that no single transfer connects, with two transfers through a third
@@ -73,22 +76,23 @@ func (n *nodePlan) acceptsBalancing() bool {
 }
 
 // canLead requires that the voter has applied its own promotion. It would otherwise ignore the transfer, and
-// writes would wait for the timeout.
+// writes would wait for the timeout. A voter behind a cut link only succeeds a leader that cannot stay.
 func (p *planner) canLead(shard *shardPlan, voter *ReplicaView) bool {
 	return shard.isReady(voter) && voter.Report.Shard.FindReplica(voter.id).IsVoter() &&
-		shard.isReachable(voter) && !p.isCorrupt(shard, voter)
+		shard.isReachable(voter) && !p.isCorrupt(shard, voter) &&
+		(p.reachesReplicas(shard, p.getNode(voter)) || !shard.Leader.Node.mayKeepLeaders() || p.isCorrupt(shard, shard.Leader))
 }
 
 func (p *planner) balanceLeader(shard *shardPlan, minDifference int) {
 	source := p.getNode(shard.Leader)
-	isImprovement := func(target *nodePlan) bool {
+	lowersImbalance := func(target *nodePlan) bool {
 		return target.acceptsBalancing() && source.leaderCount-target.leaderCount >= minDifference && isImbalanced(source.leaderCount, target.leaderCount)
 	}
-	if !slices.ContainsFunc(shard.members, isImprovement) {
+	if !slices.ContainsFunc(shard.members, lowersImbalance) {
 		return
 	}
 	successor := p.chooseLeader(shard)
-	if successor != nil && isImprovement(p.getNode(successor)) && p.getNode(successor).newLeaderCount < p.policy.MaxMovesPerNode {
+	if successor != nil && lowersImbalance(p.getNode(successor)) && p.getNode(successor).newLeaderCount < p.policy.MaxMovesPerNode {
 		p.transferLeadership(shard, successor, "transfer leadership to balance leaders")
 	}
 }
@@ -150,5 +154,17 @@ func (p *planner) transferLeadership(shard *shardPlan, successor *ReplicaView, d
 		p.getNode(shard.Leader).leaderCount--
 		p.getNode(successor).leaderCount++
 		p.getNode(successor).newLeaderCount++
+	}
+}
+
+// changeSender lets the other voter of a shard that waits for its repair lead, if that has a free slot. Only leaders send snapshots.
+func (p *planner) changeSender(shard *shardPlan) {
+	if len(shard.Voters) >= topology.ReplicationFactor || !p.acceptsTransfer(shard) {
+		return
+	}
+	successor := p.chooseLeader(shard)
+	if successor != nil && p.getNode(successor).isStable && p.getNode(successor).sendingCount < p.policy.MaxMovesPerNode {
+		p.getNode(successor).sendingCount++
+		p.transferLeadership(shard, successor, "transfer leadership to spread a repair")
 	}
 }
