@@ -1309,11 +1309,13 @@ type Replica struct {
 	Id     uint64      `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	NodeId uint64      `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Role   ReplicaRole `protobuf:"varint,3,opt,name=role,proto3,enum=kvgate.v1.ReplicaRole" json:"role,omitempty"`
-	// For a replica that a split created: a process of the node that started before the split was
+	// A process of the node that started before the split or the change that created the replica was
 	// proposed, or 0. In that process the replica has no earlier promises, so it needs no floor.
 	FirstIncarnation uint64 `protobuf:"fixed64,4,opt,name=first_incarnation,json=firstIncarnation,proto3" json:"first_incarnation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a learner: the voter that it was added to replace, or 0.
+	ReplacedReplicaId uint64 `protobuf:"varint,240,opt,name=replaced_replica_id,json=replacedReplicaId,proto3" json:"replaced_replica_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
@@ -1370,6 +1372,13 @@ func (x *Replica) GetRole() ReplicaRole {
 func (x *Replica) GetFirstIncarnation() uint64 {
 	if x != nil {
 		return x.FirstIncarnation
+	}
+	return 0
+}
+
+func (x *Replica) GetReplacedReplicaId() uint64 {
+	if x != nil {
+		return x.ReplacedReplicaId
 	}
 	return 0
 }
@@ -1880,8 +1889,11 @@ type NodeReport struct {
 	TimeMs int64 `protobuf:"varint,82,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The free space below which the disk is full. An earlier release leaves it 0.
 	DiskReserveBytes uint64 `protobuf:"varint,83,opt,name=disk_reserve_bytes,json=diskReserveBytes,proto3" json:"disk_reserve_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The space that the Raft log, the memtables and uncompacted rows can still take while the live rows do not grow.
+	// An earlier release omits it.
+	DiskGrowthBytes *uint64 `protobuf:"varint,240,opt,name=disk_growth_bytes,json=diskGrowthBytes,proto3,oneof" json:"disk_growth_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -2043,6 +2055,13 @@ func (x *NodeReport) GetTimeMs() int64 {
 func (x *NodeReport) GetDiskReserveBytes() uint64 {
 	if x != nil {
 		return x.DiskReserveBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetDiskGrowthBytes() uint64 {
+	if x != nil && x.DiskGrowthBytes != nil {
+		return *x.DiskGrowthBytes
 	}
 	return 0
 }
@@ -2603,8 +2622,10 @@ type ShardUsage struct {
 	// Present if the split point above is 0 because one shard key has most of the size, or of the load.
 	LargestShardKey *ShardKeyUsage `protobuf:"bytes,220,opt,name=largest_shard_key,json=largestShardKey,proto3" json:"largest_shard_key,omitempty"`
 	BusiestShardKey *ShardKeyUsage `protobuf:"bytes,221,opt,name=busiest_shard_key,json=busiestShardKey,proto3" json:"busiest_shard_key,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// An upper estimate of the writes that are still in the memtable, which size_bytes omits.
+	UnflushedBytes uint64 `protobuf:"varint,240,opt,name=unflushed_bytes,json=unflushedBytes,proto3" json:"unflushed_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardUsage) Reset() {
@@ -2684,6 +2705,13 @@ func (x *ShardUsage) GetBusiestShardKey() *ShardKeyUsage {
 		return x.BusiestShardKey
 	}
 	return nil
+}
+
+func (x *ShardUsage) GetUnflushedBytes() uint64 {
+	if x != nil {
+		return x.UnflushedBytes
+	}
+	return 0
 }
 
 // ShardKeyUsage describes the partitions that share one value of their namespace's shard key.
@@ -3173,8 +3201,11 @@ type ChangeReplicas struct {
 	OnlyIfUnreachable bool `protobuf:"varint,6,opt,name=only_if_unreachable,json=onlyIfUnreachable,proto3" json:"only_if_unreachable,omitempty"`
 	// An exchange may demote the leader, which then hands over within the joint configuration. An earlier release refuses that.
 	MayDemoteLeader bool `protobuf:"varint,7,opt,name=may_demote_leader,json=mayDemoteLeader,proto3" json:"may_demote_leader,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With add_learner_node_id: the learner's fields of these names. An earlier release ignores them.
+	ReplacedReplicaId uint64 `protobuf:"varint,240,opt,name=replaced_replica_id,json=replacedReplicaId,proto3" json:"replaced_replica_id,omitempty"`
+	FirstIncarnation  uint64 `protobuf:"fixed64,241,opt,name=first_incarnation,json=firstIncarnation,proto3" json:"first_incarnation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ChangeReplicas) Reset() {
@@ -3254,6 +3285,20 @@ func (x *ChangeReplicas) GetMayDemoteLeader() bool {
 		return x.MayDemoteLeader
 	}
 	return false
+}
+
+func (x *ChangeReplicas) GetReplacedReplicaId() uint64 {
+	if x != nil {
+		return x.ReplacedReplicaId
+	}
+	return 0
+}
+
+func (x *ChangeReplicas) GetFirstIncarnation() uint64 {
+	if x != nil {
+		return x.FirstIncarnation
+	}
+	return 0
 }
 
 type TrustSurvivors struct {
@@ -4449,12 +4494,13 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12/\n" +
 	"\x14max_calls_per_second\x18\x03 \x01(\rR\x11maxCallsPerSecond\x122\n" +
-	"\x15max_outstanding_calls\x18\x04 \x01(\rR\x13maxOutstandingCalls\"\x8b\x01\n" +
+	"\x15max_outstanding_calls\x18\x04 \x01(\rR\x13maxOutstandingCalls\"\xbc\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12*\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x16.kvgate.v1.ReplicaRoleR\x04role\x12+\n" +
-	"\x11first_incarnation\x18\x04 \x01(\x06R\x10firstIncarnation\"\x86\x02\n" +
+	"\x11first_incarnation\x18\x04 \x01(\x06R\x10firstIncarnation\x12/\n" +
+	"\x13replaced_replica_id\x18\xf0\x01 \x01(\x04R\x11replacedReplicaId\"\x86\x02\n" +
 	"\x0fShardDescriptor\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x123\n" +
 	"\n" +
@@ -4490,7 +4536,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\atime_ms\x18( \x01(\x04R\x06timeMs\x12,\n" +
 	"\x12suspected_node_ids\x18< \x03(\x06R\x10suspectedNodeIds\"G\n" +
 	"\x11NodeReportRequest\x122\n" +
-	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\x99\x06\n" +
+	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\xe1\x06\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12 \n" +
@@ -4513,7 +4559,9 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0esnapshot_error\x18P \x01(\tR\rsnapshotError\x12%\n" +
 	"\x0edisk_exhausted\x18Q \x01(\bR\rdiskExhausted\x12\x17\n" +
 	"\atime_ms\x18R \x01(\x03R\x06timeMs\x12,\n" +
-	"\x12disk_reserve_bytes\x18S \x01(\x04R\x10diskReserveBytes\"\xa6\x02\n" +
+	"\x12disk_reserve_bytes\x18S \x01(\x04R\x10diskReserveBytes\x120\n" +
+	"\x11disk_growth_bytes\x18\xf0\x01 \x01(\x04H\x00R\x0fdiskGrowthBytes\x88\x01\x01B\x14\n" +
+	"\x12_disk_growth_bytes\"\xa6\x02\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12%\n" +
@@ -4565,7 +4613,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\rVersionSample\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
-	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\"\xdf\x02\n" +
+	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\"\x89\x03\n" +
 	"\n" +
 	"ShardUsage\x12\x1d\n" +
 	"\n" +
@@ -4575,7 +4623,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0fsize_split_hash\x18\x04 \x01(\x06R\rsizeSplitHash\x12&\n" +
 	"\x0fload_split_hash\x18\x05 \x01(\x06R\rloadSplitHash\x12E\n" +
 	"\x11largest_shard_key\x18\xdc\x01 \x01(\v2\x18.kvgate.v1.ShardKeyUsageR\x0flargestShardKey\x12E\n" +
-	"\x11busiest_shard_key\x18\xdd\x01 \x01(\v2\x18.kvgate.v1.ShardKeyUsageR\x0fbusiestShardKey\"\x91\x01\n" +
+	"\x11busiest_shard_key\x18\xdd\x01 \x01(\v2\x18.kvgate.v1.ShardKeyUsageR\x0fbusiestShardKey\x12(\n" +
+	"\x0funflushed_bytes\x18\xf0\x01 \x01(\x04R\x0eunflushedBytes\"\x91\x01\n" +
 	"\rShardKeyUsage\x12!\n" +
 	"\fnamespace_id\x18\x01 \x01(\rR\vnamespaceId\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
@@ -4608,7 +4657,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"SplitShard\x12!\n" +
 	"\fconfig_index\x18\x01 \x01(\x04R\vconfigIndex\x12\x1d\n" +
 	"\n" +
-	"split_hash\x18\x02 \x01(\x06R\tsplitHash\"\xc4\x02\n" +
+	"split_hash\x18\x02 \x01(\x06R\tsplitHash\"\xa3\x03\n" +
 	"\x0eChangeReplicas\x12!\n" +
 	"\fconfig_index\x18\x01 \x01(\x04R\vconfigIndex\x12-\n" +
 	"\x13add_learner_node_id\x18\x02 \x01(\x06R\x10addLearnerNodeId\x12,\n" +
@@ -4616,7 +4665,9 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x11demote_replica_id\x18\x04 \x01(\x04R\x0fdemoteReplicaId\x12*\n" +
 	"\x11remove_replica_id\x18\x05 \x01(\x04R\x0fremoveReplicaId\x12.\n" +
 	"\x13only_if_unreachable\x18\x06 \x01(\bR\x11onlyIfUnreachable\x12*\n" +
-	"\x11may_demote_leader\x18\a \x01(\bR\x0fmayDemoteLeader\"T\n" +
+	"\x11may_demote_leader\x18\a \x01(\bR\x0fmayDemoteLeader\x12/\n" +
+	"\x13replaced_replica_id\x18\xf0\x01 \x01(\x04R\x11replacedReplicaId\x12,\n" +
+	"\x11first_incarnation\x18\xf1\x01 \x01(\x06R\x10firstIncarnation\"T\n" +
 	"\x0eTrustSurvivors\x12\"\n" +
 	"\rlost_node_ids\x18\x01 \x03(\x06R\vlostNodeIds\x12\x1e\n" +
 	"\n" +
@@ -4886,6 +4937,7 @@ func file_internal_wire_cluster_proto_init() {
 		(*NamespaceChange_DiscardRestoreId)(nil),
 		(*NamespaceChange_DropNamespaceId)(nil),
 	}
+	file_internal_wire_cluster_proto_msgTypes[23].OneofWrappers = []any{}
 	file_internal_wire_cluster_proto_msgTypes[33].OneofWrappers = []any{
 		(*ShardAdminRequest_ChangeReplicas)(nil),
 		(*ShardAdminRequest_TransferLeadershipTo)(nil),

@@ -439,6 +439,7 @@ func (m *Replica) CloneVT() *Replica {
 	r.NodeId = m.NodeId
 	r.Role = m.Role
 	r.FirstIncarnation = m.FirstIncarnation
+	r.ReplacedReplicaId = m.ReplacedReplicaId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -657,6 +658,10 @@ func (m *NodeReport) CloneVT() *NodeReport {
 		copy(tmpContainer, rhs)
 		r.DrainedGatewayAddresses = tmpContainer
 	}
+	if rhs := m.DiskGrowthBytes; rhs != nil {
+		tmpVal := *rhs
+		r.DiskGrowthBytes = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -829,6 +834,7 @@ func (m *ShardUsage) CloneVT() *ShardUsage {
 	r.LoadSplitHash = m.LoadSplitHash
 	r.LargestShardKey = m.LargestShardKey.CloneVT()
 	r.BusiestShardKey = m.BusiestShardKey.CloneVT()
+	r.UnflushedBytes = m.UnflushedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1036,6 +1042,8 @@ func (m *ChangeReplicas) CloneVT() *ChangeReplicas {
 	r.RemoveReplicaId = m.RemoveReplicaId
 	r.OnlyIfUnreachable = m.OnlyIfUnreachable
 	r.MayDemoteLeader = m.MayDemoteLeader
+	r.ReplacedReplicaId = m.ReplacedReplicaId
+	r.FirstIncarnation = m.FirstIncarnation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2133,6 +2141,9 @@ func (this *Replica) EqualVT(that *Replica) bool {
 	if this.FirstIncarnation != that.FirstIncarnation {
 		return false
 	}
+	if this.ReplacedReplicaId != that.ReplacedReplicaId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2487,6 +2498,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if this.DiskReserveBytes != that.DiskReserveBytes {
 		return false
 	}
+	if p, q := this.DiskGrowthBytes, that.DiskGrowthBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2777,6 +2791,9 @@ func (this *ShardUsage) EqualVT(that *ShardUsage) bool {
 		return false
 	}
 	if !this.BusiestShardKey.EqualVT(that.BusiestShardKey) {
+		return false
+	}
+	if this.UnflushedBytes != that.UnflushedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3141,6 +3158,12 @@ func (this *ChangeReplicas) EqualVT(that *ChangeReplicas) bool {
 		return false
 	}
 	if this.MayDemoteLeader != that.MayDemoteLeader {
+		return false
+	}
+	if this.ReplacedReplicaId != that.ReplacedReplicaId {
+		return false
+	}
+	if this.FirstIncarnation != that.FirstIncarnation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4985,6 +5008,13 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplacedReplicaId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedReplicaId))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.FirstIncarnation != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstIncarnation))
@@ -5462,6 +5492,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskGrowthBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DiskGrowthBytes))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.DiskReserveBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskReserveBytes))
@@ -6163,6 +6200,13 @@ func (m *ShardUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnflushedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnflushedBytes))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.BusiestShardKey != nil {
 		size, err := m.BusiestShardKey.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6655,6 +6699,21 @@ func (m *ChangeReplicas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstIncarnation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FirstIncarnation))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x89
+	}
+	if m.ReplacedReplicaId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedReplicaId))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.MayDemoteLeader {
 		i--
@@ -8193,6 +8252,9 @@ func (m *Replica) SizeVT() (n int) {
 	if m.FirstIncarnation != 0 {
 		n += 9
 	}
+	if m.ReplacedReplicaId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplacedReplicaId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8433,6 +8495,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.DiskReserveBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskReserveBytes))
 	}
+	if m.DiskGrowthBytes != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.DiskGrowthBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8659,6 +8724,9 @@ func (m *ShardUsage) SizeVT() (n int) {
 		l = m.BusiestShardKey.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.UnflushedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnflushedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8884,6 +8952,12 @@ func (m *ChangeReplicas) SizeVT() (n int) {
 	}
 	if m.MayDemoteLeader {
 		n += 2
+	}
+	if m.ReplacedReplicaId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplacedReplicaId))
+	}
+	if m.FirstIncarnation != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11879,6 +11953,25 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FirstIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedReplicaId", wireType)
+			}
+			m.ReplacedReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13321,6 +13414,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskGrowthBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskGrowthBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14798,6 +14911,25 @@ func (m *ShardUsage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnflushedBytes", wireType)
+			}
+			m.UnflushedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnflushedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15817,6 +15949,35 @@ func (m *ChangeReplicas) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayDemoteLeader = bool(v != 0)
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedReplicaId", wireType)
+			}
+			m.ReplacedReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 241:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstIncarnation", wireType)
+			}
+			m.FirstIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20772,6 +20933,25 @@ func (m *Replica) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FirstIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedReplicaId", wireType)
+			}
+			m.ReplacedReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22234,6 +22414,26 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskGrowthBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskGrowthBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23711,6 +23911,25 @@ func (m *ShardUsage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnflushedBytes", wireType)
+			}
+			m.UnflushedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnflushedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24731,6 +24950,35 @@ func (m *ChangeReplicas) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayDemoteLeader = bool(v != 0)
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedReplicaId", wireType)
+			}
+			m.ReplacedReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 241:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstIncarnation", wireType)
+			}
+			m.FirstIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
