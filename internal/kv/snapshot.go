@@ -29,6 +29,7 @@ type Snapshot struct {
 	err      error
 	stream   chunkStream
 	position snapshotPosition
+	slice    background.Slice
 }
 
 // A snapshotPosition is the progress of a traversal. It pins no memtable or file between steps.
@@ -55,13 +56,14 @@ func (sh *Shard) NewSnapshot() *Snapshot {
 func (s *Snapshot) State() *wire.ShardState { return s.state }
 
 // NextChunk returns the next chunk for SnapshotReceiver.Write, or io.EOF after the last one. A chunk
-// exceeds maxBytes by at most one row or record. There is at least one chunk.
-func (s *Snapshot) NextChunk(maxBytes int) ([]byte, error) {
+// exceeds maxBytes by at most one row or record. There is at least one chunk. It overwrites buffer, which may be nil.
+func (s *Snapshot) NextChunk(buffer []byte, maxBytes int) ([]byte, error) {
 	if s.stream.isComplete {
 		return nil, io.EOF
 	}
-	chunk, position := s.stream.newChunk(), s.position
+	chunk, position := s.stream.startChunk(buffer), s.position
 	err := s.visitEntries(&position, maxBytes-chunkHeaderBytes-chunkChecksumBytes, func(key, value []byte) error {
+		s.slice.YieldIfUsedUp()
 		chunk = appendChunkEntry(chunk, key, value)
 		return nil
 	})
@@ -72,19 +74,38 @@ func (s *Snapshot) NextChunk(maxBytes int) ([]byte, error) {
 	return s.stream.sealChunk(chunk, len(position.segments) == 0), nil
 }
 
+// EstimateRemainingBytes returns the size on disk of the keys that follow the latest chunk. It omits the memtables.
+func (s *Snapshot) EstimateRemainingBytes() (sizeBytes uint64, err error) {
+	if err := s.store.engine.Acquire(); err != nil {
+		return 0, err
+	}
+	defer s.store.engine.Release()
+	for index, current := range s.position.segments {
+		lower, upper := current.getBounds(s.state.Shard.HashRange)
+		if index == 0 && s.position.nextKey != nil {
+			lower = s.position.nextKey
+		}
+		segmentBytes, err := s.store.db.EstimateDiskUsage(lower, upper)
+		if err != nil {
+			return 0, err
+		}
+		sizeBytes += segmentBytes
+	}
+	return sizeBytes, nil
+}
+
 // Checksum returns a hash of the logical content, which is equal on all replicas at one applied index.
 func (s *Snapshot) Checksum(ctx context.Context) (uint64, error) {
 	digest := xxhash.New()
 	if err := addStateToChecksum(digest, s.state); err != nil {
 		return 0, err
 	}
-	var slice background.Slice
 	for position := (snapshotPosition{}); !position.isStarted || len(position.segments) > 0; {
 		if err := ctx.Err(); err != nil {
 			return 0, err
 		}
 		err := s.visitEntries(&position, checksumStepBytes, func(key, value []byte) error {
-			slice.YieldIfUsedUp()
+			s.slice.YieldIfUsedUp()
 			return addEntryToChecksum(digest, key, value)
 		})
 		if err != nil {

@@ -10,6 +10,14 @@ import (
 
 type replicaKey struct{ shardID, replicaID uint64 }
 
+type moveKey struct{ shardID, targetNodeID uint64 }
+
+// A failedMove is not repeated before retryAt. Its backoff doubles with every failure.
+type failedMove struct {
+	backoff time.Duration
+	retryAt time.Time
+}
+
 type nodeHistory struct {
 	// incarnation is that of the last report.
 	incarnation uint64
@@ -34,6 +42,8 @@ type History struct {
 	nodes map[uint64]nodeHistory
 	// learners has those that are reachable but not ready.
 	learners map[replicaKey]learnerProgress
+	// laggingVoters has the voters that lag behind both others.
+	laggingVoters map[replicaKey]voterProgress
 	// corrupt keeps a verdict until the replica is removed, because a restart erases the checksums.
 	corrupt map[replicaKey]bool
 	// mismatchIndexes has, by shard ID, the checksum_index of the last reported mismatch.
@@ -45,8 +55,8 @@ type History struct {
 	clusterOutageAt time.Time
 	checksums       checksumSchedule
 	load            loadHistory
-	// swapMoves has, by shard ID, the halves of the replica swaps in progress.
-	swapMoves map[uint64]swapMove
+	// failedMoves has the moves that ended on a full disk or at a cut link, which no report may show once the learner is gone.
+	failedMoves map[moveKey]failedMove
 	// splitAt is the time of the last round that planned a split.
 	splitAt time.Time
 }
@@ -60,7 +70,7 @@ func NewHistory(policy Policy) *History {
 		transfers:       map[uint64]leadershipTransfer{},
 		zoneOutageAt:    map[string]time.Time{},
 		load:            loadHistory{shards: map[uint64]*shardLoad{}},
-		swapMoves:       map[uint64]swapMove{},
+		failedMoves:     map[moveKey]failedMove{},
 	}
 }
 
@@ -69,7 +79,10 @@ func (h *History) ObserveView(view *ClusterView, now time.Time) []ChecksumMismat
 	h.observeNodes(view, now)
 	h.observeOutages(view, now)
 	h.observeLearners(view, now)
-	h.observeSwapMoves(view, now)
+	h.observeLaggingVoters(view, now)
+	maps.DeleteFunc(h.failedMoves, func(_ moveKey, failed failedMove) bool {
+		return hasLasted(failed.retryAt, h.policy.LearnerTimeout, now)
+	})
 	h.load.observeView(view, now)
 	maps.DeleteFunc(h.transfers, func(_ uint64, transfer leadershipTransfer) bool {
 		return now.Sub(transfer.requestedAt) >= h.policy.StableDelay
@@ -83,7 +96,9 @@ func (h *History) observeNodes(view *ClusterView, now time.Time) {
 	elapsed := now.Sub(h.epoch)
 	for _, node := range view.Nodes {
 		previous := h.nodes[node.Id]
-		current := nodeHistory{incarnation: cmp.Or(node.Report.GetIncarnation(), previous.incarnation), runs: previous.runs, crashLoopTime: node.crashLoopTime}
+		current := nodeHistory{
+			incarnation: cmp.Or(node.Report.GetIncarnation(), previous.incarnation), runs: previous.runs, crashLoopTime: node.crashLoopTime,
+		}
 		if startedAt := current.runs.Update(elapsed, node.IsLive(), current.incarnation != previous.incarnation); startedAt != 0 {
 			current.crashLoopTime = max(current.crashLoopTime, elapsed-startedAt)
 		}
@@ -110,8 +125,10 @@ func (h *History) RecordSteps(steps []Step, now time.Time) {
 			h.transfers[planned.Request.ShardId] = leadershipTransfer{targetNodeID: planned.Subject.Id, requestedAt: now}
 		case planned.Request.GetSplitShard() != nil:
 			h.splitAt = now
-		case planned.swapSourceNodeID != 0:
-			h.swapMoves[planned.Request.ShardId] = swapMove{planned.swapSourceNodeID, planned.Subject.Id, now}
+		case planned.endsFailedMove:
+			key := moveKey{planned.Request.ShardId, planned.Subject.Id}
+			backoff := min(max(2*h.failedMoves[key].backoff, h.policy.StableDelay), h.policy.LearnerTimeout)
+			h.failedMoves[key] = failedMove{backoff, now.Add(backoff)}
 		}
 	}
 }
