@@ -17,7 +17,7 @@ type fakeFleet struct {
 	refusal *wire.Result
 }
 
-func (f *fakeFleet) ConnectionCaps() *wire.ConnectionCaps                           { return f.caps.Load() }
+func (f *fakeFleet) ConnectionCaps() *wire.ConnectionCaps  { return f.caps.Load() }
 func (f *fakeFleet) GetQueueDelay(time.Time) time.Duration { return 0 }
 
 func (f *fakeFleet) ConcurrencyRatio(time.Time) float64                             { return f.ratio }
