@@ -27,7 +27,7 @@ choice remains: who waits.
   A queue that used all idle time would not: the kernel gives each runnable gateway an equal share, whatever that share is used for.
 - **The cost is paid afterwards.** A tenant without debt starts at once, so a read of 4 MiB delays no other tenant's turn, and a tenant that is seen once a second has no queue.
 - **Served requests pay for refusals,** ten each. A general burst holds the CPU's wait at many milliseconds, where the window alone allows 150 refusals a second.
-- **Actions in progress go first,** and the prediction for a new action is divided by the share of turns that new actions have lately got. The order alone starved the new ones until their deadline.
+- **Actions in progress go first,** and the prediction for a new action is multiplied by the recent peak of the turns per action. The order alone starved the new ones until their deadline.
 
 The controller does not see the queue's waits. A wait of a second would take its integral to the level that refuses running actions, although that wait delays nobody else.
 
@@ -43,4 +43,42 @@ The controller does not see the queue's waits. A wait of a second would take its
 | The lower target for detection too, or detection from a queue of 4 requests instead of 16 | A load that grows within the capacity had 17 to 31% of its actions refused | Detection is unchanged |
 | A refund that cannot be saved | By reasoning, a tenant that a gateway serves once a second would wait that long for its refusals in a general burst | It saves up to the burst |
 | Charge each new connection to its tenant | By reasoning, a pool opens a connection for each waiting refusal, which would lengthen the wait without end | Only a connection that ends with its refusal is charged |
+| The turns per action as a plain average over 16 turns, or over 64 | With 16, a few new actions in a row let a cohort in that timed out together, and up to 38% of the scans were wasted. With 64, 5 of 24 runs refused late | The peak of the average over 16: no waste in 24 runs |
+| Predict at the present rate | A moment without delay accepted seconds of reads, which then started out of turn together. The others' p99 beside gets of 1 MB was 3.4 and 4.3 times, against the pacer's 1.5 | Predict at the lowest recent rate |
+| An allowance that follows the number of debtors | Another tenant's new connection stopped the refusals, which then left in a lump | It is fixed when the debt begins |
+| Take the delay from HTTP requests alone | A request that has waited to be accepted shows almost none, so the rate rose when it had to fall | The larger of that and the gateway's queue delay |
 | Predict a listing's wait, then join the queue | 539 of 1,000 concurrent pages passed the prediction before any had joined | One critical section |
+
+## Measurements
+
+Each row is one run on a quiet machine with 32 vCPUs, at a given capacity and without the recovery period. The other tenants' success was 100% in every row.
+The first build had neither the stricter target nor saved refunds. Both builds preceded the changes to the prediction, the allowance and the delay. The defaults were then a window of 50 µs, a burst of 2 ms and 50 µs for a connection. Steal time is the peak, in CPUs.
+
+| Scenario and capacity | Variant | Others' p99 ratio | Refusal p99, ms | Steal |
+| --- | --- | --- | --- | --- |
+| `overload-http-flood`, 533 | First build | 2.88 | 1,991 | 0.7 |
+| | Window 25 | 2.13 | 1,950 | 0.1 |
+| | Connection 100 | 1.90 | 1,942 | 0 |
+| | Second build; window 25; that and connection 25 | 3.75; 2.27; 4.19 | 2,007 | 0 |
+| `overload-http-refusals`, 533 | First build; window 25 | 2.78; 2.01 | 479; 660 | 0 |
+| | Second build | 2.22 | 301 | 0 |
+| | Window 100, connection 25 | 2.64 | 90 | 0 |
+| | **Burst 8 ms** | 1.19 | 6.7 | 0 |
+| `overload-ignored-hints`, 1,900 | First build; window 25; two refusals per served request | 2.64; 1.19; 1.24 | 165; 209; 125 | 4.5; 3.7; 0 |
+| | Second build; two refusals, and no refund of open connections | 1.18; 1.50 | 122; 112 | 0.2; 0.1 |
+| `overload-http-tenant`, 1,900 | First build; window 25 | 1.34; 1.46 | 7.8; 113 | 0.2; 0 |
+| | Second build | 1.32 | 24 | 0 |
+| `overload-large-reads`, 533 | First build | About 1.2 | None refused | 0 |
+
+- **The onset decides a p99 over 15 s.** The controller admits the flood's first 30 to 50 ms, the CPU's wait rises, and the window nearly closes. Each waiting refusal then makes a pool open a connection. A burst that
+  covers those refusals avoids the connections, which cost more.
+- **In the flood, 92% of its own actions time out,** and each timeout costs a close and an accept, about 200 µs in all. That is 4,500 a second whatever the refusals do, so each refusal that gets no turn now slows
+  the accepts. At half the scale on six cores, the others' p99 ratio went from 2.3 to 1.6 (1.7 at a cost of 400 µs). Other tenants' new HTTP connections then wait in the same kernel queue. Turns per remote host would spare
+  them where the flood has its own hosts; that was not built.
+- **`overload-ignored-hints` has 2,000 callers and gets 33,000 refusals a second,** so 60 ms is its mean and 50 ms is out of reach.
+- **The stricter target trades goodput for latency.** With one SDK tenant bursting, the others' p99 ratio went from 2.47 to 1.15, and the goodput from 0.94 to 0.82. Both targets at once need priorities in the storage node's own queues.
+- **Gets of 1 MB at 4,000 a second** were refused in 138 ms at p99, against 153 ms before. On six busy cores the final prediction gave 13 and 16 ms, against 1,737 ms.
+- **`burst-http-retries`** still broke 20% of its actions, in an invalid run of the first build. [No gateway can tell](bugs/http-retries-break-actions.md) which requests belong together.
+- **Five times the capacity in single batches of ten gets,** on two gateway CPUs, had a goodput of 0.53 instead of 0.18, and 42% timeouts with either build. Both runs were invalid.
+
+The sidecar's Redis port has one tenant, and keeps [its own shedding](sidecar-overload.md). TLS handshakes on the binary port keep their slots.

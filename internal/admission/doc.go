@@ -13,5 +13,5 @@
 //   - Flows that have not grown are not shed beside one that has, unless they alone exceed the capacity or their fair share.
 //   - A report fades within ReportLifetime, and every flow keeps a share, so refusals cannot sustain themselves.
 //
-// The package does no I/O and reads no clock. Limits on calls and bytes belong to package limiter.
+// The package does no I/O and reads no clock. Limits on calls and bytes belong to package quota.
 package admission

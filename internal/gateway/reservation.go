@@ -114,7 +114,7 @@ func (e *execution) resizeReadLocked(now time.Time, index int, refusal *wire.Res
 	work := quota.Work{
 		Tenant: e.resources.tenant, Cost: float64(sizeBytes), IsInProgress: e.info.InProgress, MaxWait: quota.ComputeMaxWait(e.deadline.Sub(now)),
 	}
-	e.gateway.largeReads.Enqueue(work, func(isTurn bool) { e.resumeRead(index, sizeBytes, isTurn) })
+	e.gateway.largeReads.Enqueue(work, func() { e.resumeRead(index, sizeBytes) })
 	return true
 }
 
@@ -159,14 +159,10 @@ func isLargeReadRefusal(result *wire.Result) bool {
 	return result.Code.IsRefusal() && result.Detail.GetRequiredBytes() > quota.MaxSmallBytes
 }
 
-// resumeRead ends the wait of the task at index. A read that has been accepted starts out of turn rather than being
-// refused late, and its tenant's debt then refuses later ones.
-func (e *execution) resumeRead(index, sizeBytes int, isTurn bool) {
+// resumeRead ends the wait of the task at index.
+func (e *execution) resumeRead(index, sizeBytes int) {
 	e.mutex.Lock()
 	now := time.Now()
-	if !isTurn {
-		e.gateway.largeReads.Charge(now, e.resources.tenant, float64(sizeBytes))
-	}
 	if !e.finished && e.results[index] == nil {
 		task := &e.tasks[index]
 		task.isPaced = false

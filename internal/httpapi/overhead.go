@@ -8,8 +8,8 @@ import (
 )
 
 // Shedding controls the requests that are served. It cannot control the overhead of a client that ignores it: its
-// connections and its refusals. That work takes turns in a fair queue. HTTP/1 carries one
-// request at a time, so a response that waits also keeps the server from reading its connection.
+// connections and its refusals. That work takes turns in a fair queue. HTTP/1 carries one request at a time,
+// so a response that waits also keeps the server from reading its connection.
 
 // The costs are in microseconds of CPU time. journal/fair-queue.md has their measurement and the tuning.
 const (

@@ -133,12 +133,17 @@ func (s *Scheduler) predictWaitLocked(tenant any, isInProgress bool) time.Durati
 	return time.Duration(s.queue.PredictCost(tenant, isInProgress) / s.slowestRate * float64(time.Second))
 }
 
-// Enqueue adds work for which TryStart has failed. It calls resume once, on another goroutine, and resume must
-// not block. isTurn is false if work.MaxWait has passed; the work then has no slot and has not been charged.
-func (s *Scheduler) Enqueue(work Work, resume func(isTurn bool)) {
+// Enqueue adds work for which TryStart has failed, and calls start once, on another goroutine. start must not block.
+// After work.MaxWait the work starts out of turn rather than being refused late, and its debt then refuses later work.
+func (s *Scheduler) Enqueue(work Work, start func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.enqueueLocked(work, resume)
+	s.enqueueLocked(work, func(isTurn bool) {
+		if !isTurn {
+			s.Charge(time.Now(), work.Tenant, work.Cost)
+		}
+		start()
+	})
 }
 
 func (s *Scheduler) enqueueLocked(work Work, resume func(isTurn bool)) (expiry *time.Timer) {
@@ -157,8 +162,7 @@ func (s *Scheduler) enqueueLocked(work Work, resume func(isTurn bool)) (expiry *
 	return expiry
 }
 
-// Wait is TryStart and, if that fails, Enqueue. It returns the argument of resume, and whether the work had to wait.
-// The end of ctx has the effect of work.MaxWait.
+// Wait blocks until the turn of work. It gives up, without a charge or a slot, after work.MaxWait or at the end of ctx.
 func (s *Scheduler) Wait(ctx context.Context, work Work) (isTurn, hasWaited bool) {
 	if s == nil {
 		return true, false

@@ -28,8 +28,7 @@ func (e *execution) openResultMemory(tenant *quota.Tenant) {
 	}
 }
 
-// waitForTurn reports whether it has queued a request that the gateway has sent again for large results. The gateway has
-// accepted that request, so it starts out of turn rather than being refused late.
+// waitForTurn reports whether it has queued a request that the gateway has sent again for large results.
 func (e *execution) waitForTurn(now time.Time, tenant *quota.Tenant) bool {
 	sizeBytes := float64(e.memory.limitBytes - quota.MaxSmallBytes)
 	if sizeBytes <= quota.MaxSmallBytes {
@@ -40,10 +39,7 @@ func (e *execution) waitForTurn(now time.Time, tenant *quota.Tenant) bool {
 		return false
 	}
 	work := quota.Work{Tenant: tenant, Cost: sizeBytes, IsInProgress: e.request.ActionInProgress, MaxWait: quota.ComputeMaxWait(e.deadline.Sub(now))}
-	e.node.largeReads.Enqueue(work, func(isTurn bool) {
-		if !isTurn {
-			e.node.largeReads.Charge(time.Now(), tenant, sizeBytes)
-		}
+	e.node.largeReads.Enqueue(work, func() {
 		e.pacedFor = time.Since(now)
 		e.enqueue()
 	})

@@ -1,6 +1,6 @@
 # A flood delays other tenants
 
-**Found by** a model's review of [limits](../limits.md). **Fixed** by [the fair queue](../fair-queue.md), except for the first second.
+**Found by** a model's review of [limits](../limits.md). **Fixed in part** by [the fair queue](../fair-queue.md). In virtual time the quiet p99 is now 17 ms beside gets of 100 KiB, and 45 ms in the first second of small gets.
 
 **Symptom.** One gateway, three storage nodes and the clients shared four busy cores, one run each. 500 closed-loop HTTP clients flooded for 10 s of 14, beside a tenant whose p99 alone was 5 ms.
 
@@ -49,4 +49,4 @@ overload, and refusals would still wait. A fix needs a cost of results in admiss
 **The first second.** The controller needs tens of milliseconds to react. In that first second the quiet p99 is 100 to 215 ms in virtual time, also with small values. Until the gateway has
 read a request, it cannot know its tenant, so only a queue per tenant between parsing and execution could shorten that. It was not built.
 
-**Tests.** `sim.TestFloodSparesOtherCalls`, and for the first second `sim.TestExpectedFailureStartOfFloodDelaysOtherTenant`.
+**Tests.** `sim.TestFloodSparesOtherCalls`, and, expected to fail, `sim.TestExpectedFailureStartOfFloodDelaysOtherTenant` and `test/knownissues/security/check_flood_delays_tenants.py`.
