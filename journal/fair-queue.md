@@ -47,6 +47,7 @@ The controller does not see the queue's waits. A wait of a second would take its
 | Predict at the present rate | A moment without delay accepted seconds of reads, which then started out of turn together. The others' p99 beside gets of 1 MB was 3.4 and 4.3 times, against the pacer's 1.5 | Predict at the lowest recent rate |
 | An allowance that follows the number of debtors | Another tenant's new connection stopped the refusals, which then left in a lump | It is fixed when the debt begins |
 | Take the delay from HTTP requests alone | A request that has waited to be accepted shows almost none, so the rate rose when it had to fall | The larger of that and the gateway's queue delay |
+| An average of the delay that changes only with requests | A model-run test found that an idle gateway accepted 125 silent connections a second after any stall | It fades without samples |
 | Predict a listing's wait, then join the queue | 539 of 1,000 concurrent pages passed the prediction before any had joined | One critical section |
 
 ## Measurements

@@ -1,9 +1,11 @@
 package httpapi
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/monotonic"
 	"github.com/kiwave/kvgate/internal/quota"
 )
 
@@ -35,17 +37,25 @@ const (
 // unknownTenant is charged for each new connection, and refunded once that has been served.
 type unknownTenant struct{}
 
-// delayMeter is a moving average of the requests' wait for the CPU. Concurrent updates may lose a sample.
-type delayMeter struct{ meanNanos atomic.Int64 }
+// delayMeter is a moving average of the requests' wait for the CPU. It fades without samples, because connections
+// that send no request would otherwise keep the rate of an earlier stall. Concurrent updates may lose a sample.
+type delayMeter struct{ meanNanos, sampledAtNanos atomic.Int64 }
 
-func (m *delayMeter) addSample(delay time.Duration) {
-	m.meanNanos.Add((int64(min(max(delay, 0), maxDelaySample)) - m.meanNanos.Load()) / delaySampleCount)
+func (m *delayMeter) addSample(now time.Time, delay time.Duration) {
+	mean := m.getMean(now)
+	m.meanNanos.Store(int64(mean + (min(max(delay, 0), maxDelaySample)-mean)/delaySampleCount))
+	m.sampledAtNanos.Store(monotonic.ConvertToNanos(now))
+}
+
+func (m *delayMeter) getMean(now time.Time) time.Duration {
+	ageNanos := max(monotonic.ConvertToNanos(now)-m.sampledAtNanos.Load(), 0)
+	return time.Duration(float64(m.meanNanos.Load()) * math.Exp(-float64(ageNanos)/float64(quota.RetryAfter)))
 }
 
 // computeOverheadRate also uses the delay of the gateway's other requests. A request on a connection that has
 // waited to be accepted shows too short a delay.
 func (s *Server) computeOverheadRate(now time.Time) float64 {
-	delay := time.Duration(s.cpuDelay.meanNanos.Load())
+	delay := s.cpuDelay.getMean(now)
 	if fleet := s.options.Fleet; fleet != nil {
 		delay = max(delay, min(fleet.GetQueueDelay(now), maxDelaySample))
 	}

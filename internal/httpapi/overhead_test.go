@@ -178,3 +178,64 @@ func TestFloodBeyondTheConnectionLimitLeavesOtherTenantsTheirConnections(t *test
 		}
 	})
 }
+
+func TestIdleServerAcceptsAtOnceAfterAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Options{}, nil)
+		for range 4 * delaySampleCount {
+			f.server.cpuDelay.addSample(time.Now(), time.Second)
+		}
+		time.Sleep(time.Second)
+		requireDuration(t, "a call behind 1,000 silent connections", 0, 20*time.Millisecond, func() {
+			for range 1000 {
+				_ = f.dialServer().Close()
+			}
+			requireBody(t, f.sendRequest(testGetLine, "", lightHeader), "7")
+		})
+	})
+}
+
+// stampedListener gives its connections the receive time of a request that was sent at sentAt.
+type stampedListener struct {
+	net.Listener
+	sentAt time.Time
+}
+
+type stampedConn struct {
+	net.Conn
+	sentAt time.Time
+}
+
+func (l stampedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return stampedConn{conn, l.sentAt}, err
+}
+
+func (c stampedConn) ReceivedAt() time.Time { return c.sentAt }
+
+type executorFunc func(context.Context, *wire.Request) *wire.Response
+
+func (execute executorFunc) Execute(ctx context.Context, request *wire.Request) *wire.Response {
+	return execute(ctx, request)
+}
+
+func TestWaitToBeAcceptedIsNoQueueDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, sentAt := simnet.New(1), time.Now()
+		listener, err := network.Host("gateway").Listen(serverAddress)
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := NewServer(executorFunc(func(ctx context.Context, request *wire.Request) *wire.Response {
+			if wait, delay := time.Since(sentAt), time.Since(wire.GetReceivedAt(ctx)); wait == 0 || delay != 0 {
+				t.Errorf("queue delay=%s after a wait of %s, expected none after some wait", delay, wait)
+			}
+			return respondWith(&wire.Result{Value: []byte("7"), Version: 1})(request)
+		}), Options{})
+		defer server.Close()
+		server.overhead.Charge(sentAt, unknownTenant{}, 10*burstCost)
+		go func() { _ = server.Serve(stampedListener{listener, sentAt}) }()
+		f := &fixture{t: t, host: network.Host("client")}
+		requireBody(t, f.sendRequest(testGetLine, ""), "7")
+	})
+}

@@ -162,7 +162,7 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 	e := &exchange{server: s, connection: connection, writer: writer, request: request, startedAt: time.Now()}
 	defer e.upload.release()
 	defer e.download.release()
-	s.cpuDelay.addSample(e.startedAt.Sub(connection.getReceivedAt()))
+	s.cpuDelay.addSample(e.startedAt, e.startedAt.Sub(connection.getReceivedAt()))
 	if s.shouldRetire(connection, e.startedAt) {
 		writer.Header()["Connection"] = connectionClose
 	}

@@ -54,3 +54,15 @@ func TestWorkLeavesTheQueueUnchargedAfterMaxWait(t *testing.T) {
 		}
 	})
 }
+
+func TestOverdueWorkStartsAndItsDebtDelaysLaterWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, started := NewScheduler(Resource{Burst: 1, GetRate: func(time.Time) float64 { return 1 }}), make(chan struct{})
+		s.Charge(time.Now(), "tenant", 5)
+		s.Enqueue(Work{Tenant: "tenant", Cost: 100, MaxWait: time.Second}, func() { close(started) })
+		<-started
+		if wait := s.PredictWait(time.Now(), "tenant", true); wait.Round(time.Millisecond) != 103*time.Second {
+			t.Errorf("predicted wait=%s, expected 103s with the overdue work", wait)
+		}
+	})
+}
