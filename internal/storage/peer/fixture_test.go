@@ -37,6 +37,9 @@ type fixture struct {
 	set                           *Set
 	remote                        *Peer
 	remoteIncarnation, remoteTerm atomic.Uint64
+	acceptsCommitNotices          atomic.Bool
+	// commitNoticeCount counts those that the server has received.
+	commitNoticeCount atomic.Int64
 }
 
 func runWithPeer(t *testing.T, test func(t *testing.T, f *fixture)) {
@@ -83,7 +86,13 @@ func (f *fixture) buildRemoteEnvelope() *wire.Envelope {
 
 func (f *fixture) answerCall(call *transport.Call) {
 	if call.Method == wire.Method_METHOD_HEARTBEAT {
-		call.Reply(&wire.Heartbeat{Envelope: f.buildRemoteEnvelope()})
+		heartbeat := &wire.Heartbeat{}
+		if err := heartbeat.UnmarshalVT(call.Payload); err != nil {
+			call.Fail(err)
+			return
+		}
+		f.commitNoticeCount.Add(int64(len(heartbeat.CommitNotices)))
+		call.Reply(&wire.Heartbeat{Envelope: f.buildRemoteEnvelope(), AcceptsCommitNotices: f.acceptsCommitNotices.Load()})
 		return
 	}
 	request, response := &wire.ConfirmTermsRequest{}, &wire.ConfirmTermsResponse{}

@@ -53,6 +53,7 @@ func (p *Peer) exchangeHeartbeat(links *linkPair) {
 	ctx, cancel := context.WithTimeout(p.set.config.Scope.Context(), heartbeatTimeout)
 	defer cancel()
 	request, response := p.set.buildHeartbeat(p.ID), &wire.Heartbeat{}
+	request.CommitNotices = p.notices.takeAll()
 	sentAt := p.set.config.Scope.GetUptime()
 	err := links.control.Call(ctx, wire.Method_METHOD_HEARTBEAT, request, response)
 	if err != nil || response.Envelope.GetFromNodeId() != p.ID {
@@ -115,6 +116,7 @@ func (p *Peer) recordHeartbeat(links *linkPair, heartbeat *wire.Heartbeat, sentA
 		state.WritePressure = heartbeat.WritePressure
 		state.Health, state.ReportedCondition = decodeHealth(heartbeat), heartbeat.ReportedCondition
 		state.MaxEntryVersion = max(heartbeat.MaxEntryVersion, wire.EntryVersion1)
+		state.acceptsCommitNotices = heartbeat.AcceptsCommitNotices
 		state.Clock = state.Clock.addReading(int64(heartbeat.TimeMs), sentAt, now)
 		if state.IsLive {
 			state.LiveAt = now
@@ -157,8 +159,8 @@ func (p *Peer) pushClusterState(address string) {
 	})
 }
 
-// HandleHeartbeat answers with a heartbeat of the local node. It does not block.
-func (s *Set) HandleHeartbeat(call *transport.Call, heartbeat *wire.Heartbeat) {
+// ReceiveHeartbeat answers with a heartbeat of the local node, and passes the commit notices to deliver, which must not block.
+func (s *Set) ReceiveHeartbeat(call *transport.Call, heartbeat *wire.Heartbeat, deliver func(Message)) {
 	if s.config.Scope.IsStopped() {
 		call.Fail(lifecycle.ErrClosed)
 		return
@@ -176,17 +178,22 @@ func (s *Set) HandleHeartbeat(call *transport.Call, heartbeat *wire.Heartbeat) {
 		// The state makes the sender quarantine its data.
 		s.Get(senderID).pushClusterState(strings.Clone(heartbeat.Address))
 	} else if s.IsAddressedHere(heartbeat.Envelope) {
-		s.verifySender(heartbeat.Envelope)
+		if sender := s.verifySender(heartbeat.Envelope); sender != nil {
+			for _, notice := range heartbeat.CommitNotices {
+				deliver(Message{DecodeCommitNotice(notice), sender, heartbeat.Envelope.FromIncarnation})
+			}
+		}
 	}
 }
 
 func (s *Set) buildHeartbeat(toNodeID uint64) *wire.Heartbeat {
 	heartbeat := &wire.Heartbeat{
-		Envelope:            s.BuildEnvelope(toNodeID),
-		Address:             s.config.Address,
-		MovedNodes:          s.listMovedNodes(),
-		TimeMs:              uint64(s.config.WallClock().UnixMilli()),
-		ClusterStateVersion: s.host.ClusterState().GetVersion(),
+		Envelope:             s.BuildEnvelope(toNodeID),
+		Address:              s.config.Address,
+		MovedNodes:           s.listMovedNodes(),
+		TimeMs:               uint64(s.config.WallClock().UnixMilli()),
+		ClusterStateVersion:  s.host.ClusterState().GetVersion(),
+		AcceptsCommitNotices: true,
 	}
 	s.host.DescribeNode(heartbeat)
 	return heartbeat

@@ -37,6 +37,7 @@ type Peer struct {
 	announcedAddress atomic.Pointer[string]
 
 	outbox    outbox
+	notices   noticeQueue
 	inbound   inboundPosition
 	confirmer confirmer
 	// catchUpSlots is the semaphore of RunCatchUpRead.

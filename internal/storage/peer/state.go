@@ -35,6 +35,8 @@ type State struct {
 	// MaxEntryVersion is 0 until the peer has answered.
 	MaxEntryVersion uint32
 	Witness         WitnessSighting
+	// acceptsCommitNotices is false for an earlier release.
+	acceptsCommitNotices bool
 	// LiveAt is the uptime at the last heartbeat that showed the peer live.
 	LiveAt time.Duration
 }

@@ -62,6 +62,8 @@ type electionState struct {
 	followerEpochs map[uint64]uint64
 	// needsHeartbeat is set when a follower shows that it does not know the leader.
 	needsHeartbeat bool
+	// needsCommitNotices is set while a follower has not been told all that the leader has committed and applied.
+	needsCommitNotices bool
 	// isProbing means that Raft may answer a follower with an empty append that must be sent.
 	isProbing      bool
 	reportOutdated bool
@@ -243,12 +245,13 @@ func (r *Replica) tickLeader() {
 	}
 	isActive := r.probeFollowers() || r.election.needsHeartbeat || r.status.LeadTransferee != raft.None ||
 		!r.GetDescriptor().HasQuorum(r.isReplicaLive)
+	isActive = isActive || r.election.needsCommitNotices && !r.enqueueCommitNotices()
 	interval := idleTickInterval
 	if isActive {
 		interval = activeTickInterval
 	}
 	if r.now-r.election.raftTickAt >= interval {
-		r.election.raftTickAt, r.election.needsHeartbeat = r.now, false
+		r.election.raftTickAt, r.election.needsHeartbeat, r.election.needsCommitNotices = r.now, false, false
 		r.rawNode.Tick()
 	}
 	r.scheduleTick(r.election.raftTickAt + interval - r.now)
@@ -311,6 +314,9 @@ func (r *Replica) receiveRaftMessage(inbound peer.Message) error {
 	message := decodeRaftMessage(inbound.PeerMessage)
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		if r.isOutdatedCommitNotice(message) {
+			return nil
+		}
 		r.quorumReads.raiseLeaderAppliedIndex(inbound.Raft.LeaderAppliedIndex)
 		if !r.admitLeaderMessage(inbound, message) {
 			return nil

@@ -16,6 +16,12 @@ func (s *Set) HandlePeerBatch(call *transport.Call, batch *wire.PeerBatch) {
 	s.startInlinePasses()
 }
 
+// HandleHeartbeat answers a node's heartbeat, and passes its commit notices to their replicas. It does not block.
+func (s *Set) HandleHeartbeat(call *transport.Call, heartbeat *wire.Heartbeat) {
+	s.config.Peers.ReceiveHeartbeat(call, heartbeat, s.deliverMessage)
+	s.startInlinePasses()
+}
+
 // deliverMessage passes message to its replica.
 func (s *Set) deliverMessage(message peer.Message) {
 	member, tombstone := s.resolveReplica(replicaKey{message.ShardId, message.ToReplicaId})

@@ -156,11 +156,9 @@ func (r *Replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Messa
 func (r *Replica) sendRaftMessage(message *raftpb.Message) {
 	isDeferred, appliedIndex := r.isCommitNotice(message), r.quorumReads.leaderAppliedIndex.Load()
 	if isDeferred || message.GetCommit() > appliedIndex {
-		// A heartbeat tells the follower what has been committed and applied.
-		r.election.needsHeartbeat = true
-		r.scheduleTick(activeTickInterval)
+		r.scheduleCommitNotices()
 	}
-	if isDeferred {
+	if isDeferred || peer.HasCommitNoticeContext(message.Context) {
 		return
 	}
 	remote, encoded := r.getPeer(message.GetTo()), encodeRaftMessage(r.ShardID, message)
