@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -182,9 +184,11 @@ func (r *Replica) isLargeProbe(message *raftpb.Message) bool {
 }
 
 // isCommitNotice reports whether message only tells a follower that writes have committed. No
-// client waits for a follower to apply, so the next entry or heartbeat carries that instead.
+// client waits for a follower to apply, so the next entry or heartbeat carries that instead. The sender of a
+// checksum command does wait for every follower.
 func (r *Replica) isCommitNotice(message *raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !r.election.isProbing && r.canPropose()
+	return message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !r.election.isProbing && r.canPropose() &&
+		!slices.ContainsFunc(r.proposals.inFlight, func(own *proposal) bool { return own.command.ComputeChecksum })
 }
 
 // isPausedFollower reports whether entries are withheld from a follower with a critical disk or

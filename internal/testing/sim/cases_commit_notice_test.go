@@ -65,3 +65,21 @@ func TestFollowersOfManyShardsLearnOfCommits(t *testing.T) {
 		}
 	}, disableController)
 }
+
+// A replica reports only its latest checksum, so a caller that repeats the command needs all of them to keep up.
+func TestFollowersLearnOfChecksumCommandAtOnce(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.preparePairs()
+		for range 5 {
+			action := &wire.ShardAdminRequest_ComputeChecksum{ComputeChecksum: true}
+			s.requireNoError(s.AdministerShard("s0", &wire.ShardAdminRequest{ShardId: 1, Action: action}))
+			time.Sleep(20 * time.Millisecond)
+			replicas := s.GetReplicas(1)
+			for name, replica := range replicas {
+				if expectedIndex := replicas["s0"].ChecksumIndex; expectedIndex == 0 || replica.ChecksumIndex != expectedIndex {
+					t.Fatalf("node=%s has checksum_index=%d after 20 ms, expected the leader's %d", name, replica.ChecksumIndex, expectedIndex)
+				}
+			}
+		}
+	}, disableController)
+}
