@@ -64,8 +64,9 @@ type lane struct {
 	key           laneKey
 	stripe        *batcherStripe
 	inFlightCount int
-	// adapterCallerCount sums that of the unanswered frames.
+	// adapterCallerCount and sealedCallCount sum those of the unanswered frames.
 	adapterCallerCount int
+	sealedCallCount    int
 	lastStartedAt      time.Time
 	openGroups         []*group
 }
@@ -175,10 +176,7 @@ func (g *group) startWhenComplete(ctx context.Context, openedAt time.Time) {
 	l := g.lane
 	l.stripe.mutex.Lock()
 	g.gatherCallsLocked(ctx, g.previousWakeGroup, g.isPreviousResuming)
-	// While frames queue in the cluster, an action's calls wait for its unanswered frame and leave with that
-	// frame's callers. A call that has only just missed that frame would lose a whole round trip.
-	holdLimit := g.core.batcher.queueing.computeHoldLimit()
-	if holdLimit > 0 && g.action != nil && !g.isSealed && l.inFlightCount > 0 && openedAt.Sub(l.lastStartedAt) > holdLimit/nearMissDivisor {
+	if holdLimit := g.computeHoldLimitLocked(openedAt); holdLimit > 0 {
 		timer := time.NewTimer(holdLimit)
 		g.waitForWindowLocked(ctx, 1, timer.C)
 		timer.Stop()
@@ -195,6 +193,25 @@ func (g *group) startWhenComplete(ctx context.Context, openedAt time.Time) {
 		g.abortOpenerContext(err)
 	}
 	g.start()
+}
+
+// computeHoldLimitLocked returns how long an action's calls wait for its unanswered frames, to leave with the callers of those.
+func (g *group) computeHoldLimitLocked(openedAt time.Time) time.Duration {
+	l, queueing := g.lane, &g.core.batcher.queueing
+	if g.action == nil || g.isSealed || l.inFlightCount == 0 {
+		return 0
+	}
+	// While frames queue in the cluster, all calls wait, except one that has only just missed a frame and would lose a whole round trip.
+	if holdLimit := queueing.computeHoldLimit(); holdLimit > 0 && openedAt.Sub(l.lastStartedAt) > holdLimit/nearMissDivisor {
+		return holdLimit
+	}
+	// Goroutines that waited for another frame, usually one of writes, while more calls left have fallen behind. They rejoin the
+	// others once, or each of their remaining reads would take a frame. A late call of those others' own stage does not qualify.
+	previous := g.previousWakeGroup
+	if !l.key.isWrite && previous != nil && l.lastStartedAt.Before(previous.startedAt) && len(g.states) < l.sealedCallCount {
+		return queueing.getMeanLatency()
+	}
+	return 0
 }
 
 // waitForWindowLocked releases the stripe's mutex until fewer than window frames are unanswered, and the
@@ -236,16 +253,20 @@ func (g *group) sealAndUnlock() {
 	}
 	g.wakeOpenerLocked()
 	l.openGroups = slices.DeleteFunc(l.openGroups, func(other *group) bool { return other == g })
-	l.inFlightCount, l.lastStartedAt = l.inFlightCount+1, time.Now()
+	l.inFlightCount++
+	l.lastStartedAt = time.Now()
+	g.sealedCallCount = len(g.states)
+	l.sealedCallCount += g.sealedCallCount
 	l.adapterCallerCount += g.adapterCallerCount
 	l.stripe.mutex.Unlock()
 }
 
 // releaseWindow follows a frame that is answered or overdue.
-func (l *lane) releaseWindow(adapterCallerCount int) {
+func (l *lane) releaseWindow(adapterCallerCount, sealedCallCount int) {
 	l.stripe.mutex.Lock()
 	defer l.stripe.mutex.Unlock()
 	l.inFlightCount, l.adapterCallerCount = l.inFlightCount-1, l.adapterCallerCount-adapterCallerCount
+	l.sealedCallCount -= sealedCallCount
 	for _, open := range l.openGroups {
 		if l.inFlightCount < open.window || adapterCallerCount > 0 && l.inFlightCount < l.computeWindowLocked() {
 			open.wakeOpenerLocked()

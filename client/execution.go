@@ -47,8 +47,10 @@ type execution struct {
 
 	// The batcher may extend these until start. adapterCallerCount counts the merged calls of ExecuteIndependent.
 	adapterCallerCount int
-	states             []*operationState
-	deadline           time.Time
+	// sealedCallCount is the number of merged calls with which the execution started.
+	sealedCallCount int
+	states          []*operationState
+	deadline        time.Time
 
 	mutex     sync.Mutex
 	startedAt time.Time
@@ -184,7 +186,7 @@ func (e *execution) unlock(now time.Time) {
 	// An opener that the window holds must find the wake group, and the wake group's next calls must find the window free.
 	if e.occupiesWindow && (e.isAnsweredOrOverdue || e.isComplete) {
 		e.occupiesWindow = false
-		e.lane.releaseWindow(e.adapterCallerCount)
+		e.lane.releaseWindow(e.adapterCallerCount, e.sealedCallCount)
 	}
 	e.mutex.Unlock()
 	if finished != nil {

@@ -16,11 +16,12 @@ const (
 // queueingEstimator measures how long frames of reads wait in queues, as TCP Vegas does: their recent
 // mean latency less the lowest. It is safe for concurrent use.
 type queueingEstimator struct {
-	delay atomic.Int64
+	// delay and meanLatency change under mutex.
+	delay, meanLatency atomic.Int64
 
-	mutex                   sync.Mutex
-	meanLatency, minLatency time.Duration
-	minSampledAt            time.Time
+	mutex        sync.Mutex
+	minLatency   time.Duration
+	minSampledAt time.Time
 }
 
 // addSample drops a sample rather than wait for another.
@@ -33,8 +34,14 @@ func (q *queueingEstimator) addSample(now time.Time, latency time.Duration) {
 		q.minLatency, q.minSampledAt = latency, now
 	}
 	// The cap keeps one frame that waited for an election from counting as load.
-	q.meanLatency += (min(latency, 2*q.meanLatency+minQueueingDelay) - q.meanLatency) / 8
-	q.delay.Store(int64(q.meanLatency - q.minLatency))
+	meanLatency := q.getMeanLatency()
+	meanLatency += (min(latency, 2*meanLatency+minQueueingDelay) - meanLatency) / 8
+	q.meanLatency.Store(int64(meanLatency))
+	q.delay.Store(int64(meanLatency - q.minLatency))
+}
+
+func (q *queueingEstimator) getMeanLatency() time.Duration {
+	return time.Duration(q.meanLatency.Load())
 }
 
 // computeHoldLimit returns how long a call may wait for a fuller frame. It is 0 at low load.
