@@ -30,9 +30,7 @@ func (r *Replica) enqueueCommitNotices() bool {
 			})
 		}
 	})
-	if r.election.needsCommitNotices = !isEnqueued || appliedIndex < commitIndex; r.election.needsCommitNotices {
-		r.scheduleTick(activeTickInterval)
-	}
+	r.election.needsCommitNotices = appliedIndex < commitIndex
 	return isEnqueued
 }
 

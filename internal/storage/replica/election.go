@@ -245,14 +245,16 @@ func (r *Replica) tickLeader() {
 	}
 	isActive := r.probeFollowers() || r.election.needsHeartbeat || r.status.LeadTransferee != raft.None ||
 		!r.GetDescriptor().HasQuorum(r.isReplicaLive)
-	isActive = isActive || r.election.needsCommitNotices && !r.enqueueCommitNotices()
 	interval := idleTickInterval
-	if isActive {
+	if isActive || r.election.needsCommitNotices {
 		interval = activeTickInterval
 	}
 	if r.now-r.election.raftTickAt >= interval {
-		r.election.raftTickAt, r.election.needsHeartbeat, r.election.needsCommitNotices = r.now, false, false
-		r.rawNode.Tick()
+		r.election.raftTickAt = r.now
+		if isActive || !r.election.needsCommitNotices || !r.enqueueCommitNotices() {
+			r.election.needsHeartbeat, r.election.needsCommitNotices = false, false
+			r.rawNode.Tick()
+		}
 	}
 	r.scheduleTick(r.election.raftTickAt + interval - r.now)
 
