@@ -951,7 +951,11 @@ type Heartbeat struct {
 	TypicalRoundTripUs uint32 `protobuf:"varint,112,opt,name=typical_round_trip_us,json=typicalRoundTripUs,proto3" json:"typical_round_trip_us,omitempty"`
 	TypicalJitterUs    uint32 `protobuf:"varint,113,opt,name=typical_jitter_us,json=typicalJitterUs,proto3" json:"typical_jitter_us,omitempty"`
 	// How long the sender now takes to make a vote durable. An earlier release sends none.
-	SyncTimeMs    uint32 `protobuf:"varint,120,opt,name=sync_time_ms,json=syncTimeMs,proto3" json:"sync_time_ms,omitempty"`
+	SyncTimeMs uint32 `protobuf:"varint,120,opt,name=sync_time_ms,json=syncTimeMs,proto3" json:"sync_time_ms,omitempty"`
+	// The sender reads commit_notices. An earlier release ignores them.
+	AcceptsCommitNotices bool `protobuf:"varint,270,opt,name=accepts_commit_notices,json=acceptsCommitNotices,proto3" json:"accepts_commit_notices,omitempty"`
+	// Only a request has them.
+	CommitNotices []*CommitNotice `protobuf:"bytes,271,rep,name=commit_notices,json=commitNotices,proto3" json:"commit_notices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1182,6 +1186,106 @@ func (x *Heartbeat) GetSyncTimeMs() uint32 {
 	return 0
 }
 
+func (x *Heartbeat) GetAcceptsCommitNotices() bool {
+	if x != nil {
+		return x.AcceptsCommitNotices
+	}
+	return false
+}
+
+func (x *Heartbeat) GetCommitNotices() []*CommitNotice {
+	if x != nil {
+		return x.CommitNotices
+	}
+	return nil
+}
+
+// A Raft heartbeat that needs no response, for a follower that has acknowledged commit_index.
+type CommitNotice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	FromReplicaId uint64                 `protobuf:"varint,2,opt,name=from_replica_id,json=fromReplicaId,proto3" json:"from_replica_id,omitempty"`
+	ToReplicaId   uint64                 `protobuf:"varint,3,opt,name=to_replica_id,json=toReplicaId,proto3" json:"to_replica_id,omitempty"`
+	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	CommitIndex   uint64                 `protobuf:"varint,5,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// As in RaftMessage.
+	LeaderAppliedIndex uint64 `protobuf:"varint,6,opt,name=leader_applied_index,json=leaderAppliedIndex,proto3" json:"leader_applied_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CommitNotice) Reset() {
+	*x = CommitNotice{}
+	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitNotice) ProtoMessage() {}
+
+func (x *CommitNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitNotice.ProtoReflect.Descriptor instead.
+func (*CommitNotice) Descriptor() ([]byte, []int) {
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CommitNotice) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *CommitNotice) GetFromReplicaId() uint64 {
+	if x != nil {
+		return x.FromReplicaId
+	}
+	return 0
+}
+
+func (x *CommitNotice) GetToReplicaId() uint64 {
+	if x != nil {
+		return x.ToReplicaId
+	}
+	return 0
+}
+
+func (x *CommitNotice) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CommitNotice) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *CommitNotice) GetLeaderAppliedIndex() uint64 {
+	if x != nil {
+		return x.LeaderAppliedIndex
+	}
+	return 0
+}
+
 type PeerBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Envelope *Envelope              `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
@@ -1194,7 +1298,7 @@ type PeerBatch struct {
 
 func (x *PeerBatch) Reset() {
 	*x = PeerBatch{}
-	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_wire_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1310,7 @@ func (x *PeerBatch) String() string {
 func (*PeerBatch) ProtoMessage() {}
 
 func (x *PeerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[10]
+	mi := &file_internal_wire_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1323,7 @@ func (x *PeerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerBatch.ProtoReflect.Descriptor instead.
 func (*PeerBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerBatch) GetEnvelope() *Envelope {
@@ -1260,7 +1364,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_wire_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1376,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[11]
+	mi := &file_internal_wire_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1389,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerMessage) GetShardId() uint64 {
@@ -1358,7 +1462,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_wire_replication_proto_msgTypes[12]
+	mi := &file_internal_wire_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1474,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[12]
+	mi := &file_internal_wire_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1487,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -1469,7 +1573,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_internal_wire_replication_proto_msgTypes[13]
+	mi := &file_internal_wire_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1585,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[13]
+	mi := &file_internal_wire_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1598,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -1537,7 +1641,7 @@ type MinLogPosition struct {
 
 func (x *MinLogPosition) Reset() {
 	*x = MinLogPosition{}
-	mi := &file_internal_wire_replication_proto_msgTypes[14]
+	mi := &file_internal_wire_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1653,7 @@ func (x *MinLogPosition) String() string {
 func (*MinLogPosition) ProtoMessage() {}
 
 func (x *MinLogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[14]
+	mi := &file_internal_wire_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1666,7 @@ func (x *MinLogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MinLogPosition.ProtoReflect.Descriptor instead.
 func (*MinLogPosition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MinLogPosition) GetTerm() uint64 {
@@ -1595,7 +1699,7 @@ type FloorQuery struct {
 
 func (x *FloorQuery) Reset() {
 	*x = FloorQuery{}
-	mi := &file_internal_wire_replication_proto_msgTypes[15]
+	mi := &file_internal_wire_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1711,7 @@ func (x *FloorQuery) String() string {
 func (*FloorQuery) ProtoMessage() {}
 
 func (x *FloorQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[15]
+	mi := &file_internal_wire_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1724,7 @@ func (x *FloorQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorQuery.ProtoReflect.Descriptor instead.
 func (*FloorQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FloorQuery) GetNonce() uint64 {
@@ -1651,7 +1755,7 @@ type FloorAnswer struct {
 
 func (x *FloorAnswer) Reset() {
 	*x = FloorAnswer{}
-	mi := &file_internal_wire_replication_proto_msgTypes[16]
+	mi := &file_internal_wire_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1767,7 @@ func (x *FloorAnswer) String() string {
 func (*FloorAnswer) ProtoMessage() {}
 
 func (x *FloorAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[16]
+	mi := &file_internal_wire_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1780,7 @@ func (x *FloorAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FloorAnswer.ProtoReflect.Descriptor instead.
 func (*FloorAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FloorAnswer) GetNonce() uint64 {
@@ -1742,7 +1846,7 @@ type ConfirmTermsRequest struct {
 
 func (x *ConfirmTermsRequest) Reset() {
 	*x = ConfirmTermsRequest{}
-	mi := &file_internal_wire_replication_proto_msgTypes[17]
+	mi := &file_internal_wire_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1858,7 @@ func (x *ConfirmTermsRequest) String() string {
 func (*ConfirmTermsRequest) ProtoMessage() {}
 
 func (x *ConfirmTermsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[17]
+	mi := &file_internal_wire_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1871,7 @@ func (x *ConfirmTermsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTermsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTermsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfirmTermsRequest) GetEnvelope() *Envelope {
@@ -1810,7 +1914,7 @@ type ConfirmTermsResponse struct {
 
 func (x *ConfirmTermsResponse) Reset() {
 	*x = ConfirmTermsResponse{}
-	mi := &file_internal_wire_replication_proto_msgTypes[18]
+	mi := &file_internal_wire_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1926,7 @@ func (x *ConfirmTermsResponse) String() string {
 func (*ConfirmTermsResponse) ProtoMessage() {}
 
 func (x *ConfirmTermsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[18]
+	mi := &file_internal_wire_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1939,7 @@ func (x *ConfirmTermsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTermsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmTermsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ConfirmTermsResponse) GetConfirmed() []bool {
@@ -1873,7 +1977,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_wire_replication_proto_msgTypes[19]
+	mi := &file_internal_wire_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1989,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_replication_proto_msgTypes[19]
+	mi := &file_internal_wire_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2002,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_replication_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotChunk) GetEnvelope() *Envelope {
@@ -2046,7 +2150,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"fromNodeId\x12)\n" +
 	"\x10from_incarnation\x18\x03 \x01(\x06R\x0ffromIncarnation\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xf5\b\n" +
+	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xed\t\n" +
 	"\tHeartbeat\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x122\n" +
@@ -2080,7 +2184,16 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x15typical_round_trip_us\x18p \x01(\rR\x12typicalRoundTripUs\x12*\n" +
 	"\x11typical_jitter_us\x18q \x01(\rR\x0ftypicalJitterUs\x12 \n" +
 	"\fsync_time_ms\x18x \x01(\rR\n" +
-	"syncTimeMs\"\x8c\x01\n" +
+	"syncTimeMs\x125\n" +
+	"\x16accepts_commit_notices\x18\x8e\x02 \x01(\bR\x14acceptsCommitNotices\x12?\n" +
+	"\x0ecommit_notices\x18\x8f\x02 \x03(\v2\x17.kvgate.v1.CommitNoticeR\rcommitNotices\"\xde\x01\n" +
+	"\fCommitNotice\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
+	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
+	"\rto_replica_id\x18\x03 \x01(\x04R\vtoReplicaId\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12!\n" +
+	"\fcommit_index\x18\x05 \x01(\x04R\vcommitIndex\x120\n" +
+	"\x14leader_applied_index\x18\x06 \x01(\x04R\x12leaderAppliedIndex\"\x8c\x01\n" +
 	"\tPeerBatch\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +
@@ -2158,7 +2271,7 @@ func file_internal_wire_replication_proto_rawDescGZIP() []byte {
 	return file_internal_wire_replication_proto_rawDescData
 }
 
-var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_wire_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_wire_replication_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: kvgate.v1.NodeIdentity
 	(*ShardState)(nil),           // 1: kvgate.v1.ShardState
@@ -2170,69 +2283,71 @@ var file_internal_wire_replication_proto_goTypes = []any{
 	(*ConfigurationChange)(nil),  // 7: kvgate.v1.ConfigurationChange
 	(*Envelope)(nil),             // 8: kvgate.v1.Envelope
 	(*Heartbeat)(nil),            // 9: kvgate.v1.Heartbeat
-	(*PeerBatch)(nil),            // 10: kvgate.v1.PeerBatch
-	(*PeerMessage)(nil),          // 11: kvgate.v1.PeerMessage
-	(*RaftMessage)(nil),          // 12: kvgate.v1.RaftMessage
-	(*LogEntry)(nil),             // 13: kvgate.v1.LogEntry
-	(*MinLogPosition)(nil),       // 14: kvgate.v1.MinLogPosition
-	(*FloorQuery)(nil),           // 15: kvgate.v1.FloorQuery
-	(*FloorAnswer)(nil),          // 16: kvgate.v1.FloorAnswer
-	(*ConfirmTermsRequest)(nil),  // 17: kvgate.v1.ConfirmTermsRequest
-	(*ConfirmTermsResponse)(nil), // 18: kvgate.v1.ConfirmTermsResponse
-	(*SnapshotChunk)(nil),        // 19: kvgate.v1.SnapshotChunk
-	(*ClusterState)(nil),         // 20: kvgate.v1.ClusterState
-	(*ShardDescriptor)(nil),      // 21: kvgate.v1.ShardDescriptor
-	(*ShardNamespaces)(nil),      // 22: kvgate.v1.ShardNamespaces
-	(*ForceReconfiguration)(nil), // 23: kvgate.v1.ForceReconfiguration
-	(*ShardKey)(nil),             // 24: kvgate.v1.ShardKey
-	(*HashRange)(nil),            // 25: kvgate.v1.HashRange
-	(*LoadPosition)(nil),         // 26: kvgate.v1.LoadPosition
-	(*Request)(nil),              // 27: kvgate.v1.Request
-	(*NamespaceSet)(nil),         // 28: kvgate.v1.NamespaceSet
-	(*Node)(nil),                 // 29: kvgate.v1.Node
-	(NodeCondition)(0),           // 30: kvgate.v1.NodeCondition
+	(*CommitNotice)(nil),         // 10: kvgate.v1.CommitNotice
+	(*PeerBatch)(nil),            // 11: kvgate.v1.PeerBatch
+	(*PeerMessage)(nil),          // 12: kvgate.v1.PeerMessage
+	(*RaftMessage)(nil),          // 13: kvgate.v1.RaftMessage
+	(*LogEntry)(nil),             // 14: kvgate.v1.LogEntry
+	(*MinLogPosition)(nil),       // 15: kvgate.v1.MinLogPosition
+	(*FloorQuery)(nil),           // 16: kvgate.v1.FloorQuery
+	(*FloorAnswer)(nil),          // 17: kvgate.v1.FloorAnswer
+	(*ConfirmTermsRequest)(nil),  // 18: kvgate.v1.ConfirmTermsRequest
+	(*ConfirmTermsResponse)(nil), // 19: kvgate.v1.ConfirmTermsResponse
+	(*SnapshotChunk)(nil),        // 20: kvgate.v1.SnapshotChunk
+	(*ClusterState)(nil),         // 21: kvgate.v1.ClusterState
+	(*ShardDescriptor)(nil),      // 22: kvgate.v1.ShardDescriptor
+	(*ShardNamespaces)(nil),      // 23: kvgate.v1.ShardNamespaces
+	(*ForceReconfiguration)(nil), // 24: kvgate.v1.ForceReconfiguration
+	(*ShardKey)(nil),             // 25: kvgate.v1.ShardKey
+	(*HashRange)(nil),            // 26: kvgate.v1.HashRange
+	(*LoadPosition)(nil),         // 27: kvgate.v1.LoadPosition
+	(*Request)(nil),              // 28: kvgate.v1.Request
+	(*NamespaceSet)(nil),         // 29: kvgate.v1.NamespaceSet
+	(*Node)(nil),                 // 30: kvgate.v1.Node
+	(NodeCondition)(0),           // 31: kvgate.v1.NodeCondition
 }
 var file_internal_wire_replication_proto_depIdxs = []int32{
-	20, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
-	21, // 1: kvgate.v1.ShardState.shard:type_name -> kvgate.v1.ShardDescriptor
+	21, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
+	22, // 1: kvgate.v1.ShardState.shard:type_name -> kvgate.v1.ShardDescriptor
 	4,  // 2: kvgate.v1.ShardState.restore:type_name -> kvgate.v1.RestoreState
-	22, // 3: kvgate.v1.ShardState.namespaces:type_name -> kvgate.v1.ShardNamespaces
+	23, // 3: kvgate.v1.ShardState.namespaces:type_name -> kvgate.v1.ShardNamespaces
 	3,  // 4: kvgate.v1.ShardState.watches:type_name -> kvgate.v1.Watch
-	23, // 5: kvgate.v1.ShardState.pending_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
+	24, // 5: kvgate.v1.ShardState.pending_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
 	2,  // 6: kvgate.v1.ShardState.intents:type_name -> kvgate.v1.Intent
-	24, // 7: kvgate.v1.Intent.shard_key:type_name -> kvgate.v1.ShardKey
-	25, // 8: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
-	26, // 9: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
-	21, // 10: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
-	14, // 11: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.MinLogPosition
-	27, // 12: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
-	28, // 13: kvgate.v1.Command.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
-	21, // 14: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
-	21, // 15: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
+	25, // 7: kvgate.v1.Intent.shard_key:type_name -> kvgate.v1.ShardKey
+	26, // 8: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
+	27, // 9: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
+	22, // 10: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
+	15, // 11: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.MinLogPosition
+	28, // 12: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
+	29, // 13: kvgate.v1.Command.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
+	22, // 14: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
+	22, // 15: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
 	8,  // 16: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
-	29, // 17: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
-	30, // 18: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
-	30, // 19: kvgate.v1.Heartbeat.reported_condition:type_name -> kvgate.v1.NodeCondition
-	8,  // 20: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
-	11, // 21: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
-	12, // 22: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
-	15, // 23: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
-	16, // 24: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
-	21, // 25: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
-	13, // 26: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
-	14, // 27: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.MinLogPosition
-	21, // 28: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
-	21, // 29: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
-	14, // 30: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
-	14, // 31: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
-	8,  // 32: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
-	8,  // 33: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
-	1,  // 34: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	30, // 17: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
+	31, // 18: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
+	31, // 19: kvgate.v1.Heartbeat.reported_condition:type_name -> kvgate.v1.NodeCondition
+	10, // 20: kvgate.v1.Heartbeat.commit_notices:type_name -> kvgate.v1.CommitNotice
+	8,  // 21: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
+	12, // 22: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
+	13, // 23: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
+	16, // 24: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
+	17, // 25: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
+	22, // 26: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
+	14, // 27: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
+	15, // 28: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.MinLogPosition
+	22, // 29: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
+	22, // 30: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
+	15, // 31: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
+	15, // 32: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
+	8,  // 33: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
+	8,  // 34: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
+	1,  // 35: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replication_proto_init() }
@@ -2250,7 +2365,7 @@ func file_internal_wire_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_replication_proto_rawDesc), len(file_internal_wire_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
