@@ -13,7 +13,7 @@ A node uses 1.6 of its 2 CPUs there, and the kernel lets a thread keep a CPU for
 
 Identical runs differ by more than most of these changes. So every process derived a set of switches from the wall clock, which changed every 0.5 s, each switch independently.
 A robust regression of each phase's logarithmic p50 and p99 on its switches gives the effect of each switch by itself, with a standard error. The commits whose subjects
-start with `tailprobe:` have the switches, the probes and the analysis. All runs are on an otherwise idle machine with 32 vCPUs, and none had a wrong answer.
+start with `tailprobe:` have the switches, the probes and the analysis. Unless stated, runs are on an otherwise idle machine with 32 vCPUs. No latency run had a wrong answer.
 
 ## First series
 
@@ -47,9 +47,58 @@ The whole cluster ran saturated on 4 vCPUs, once for 16 s per cell. The figures 
 | Only full lists, two runs | 7.3%, 6.8% | 5,400, 5,600 | 4.8%, 5.7% | 7.1%, 9.5% |
 | Always at one slice | 14.9% | 320 | 6.3% | 3.0% |
 | Early drains limited to 1/32 of the CPUs | 9.0% | 1,600 | 7.7% | 4.3% |
-| That budget also pays for full lists (kept) | 8.0% | 4,500 | 7.3% | 4.3% |
+| That budget also pays for full lists | 8.0% | 4,500 | 7.3% | 4.3% |
 
 On `chat` the reads drained the leaders' buffers anyway, so early drains mostly move that work out of the requests.
+
+Those nodes had one CPU each. With 10 each, the budget covered all of saturated `flat`: 365 writes per drain against 3,100, 11.4 against 10.6 µs per call, and 1.51 and 1.50 against
+1.54 and 1.61 million calls/s (10 s runs, with 3 to 8 s of steal time). So the budget counts at most two CPUs. Followers were also queued at 128 KiB, before their tick; now a shard that is so busy keeps its large batches.
+
+## Against the release
+
+Alternating runs of 30 s at 920 actions/s, with 0.3 to 0.7 s of steal time each. The newer build also has the other changes since beb1449a, and the probes. The figures are p50 / p99 in ms.
+
+| Seed | beb1449a | With slices | Its actions near a storage collection (7%) | Its other actions | With aligned collections |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 20.0 / 52.2 | 17.4 / 39.4 | 24.0 / 51.7 | 17.0 / 33.7 | 16.4 / 38.1 |
+| 2 | 15.7 / 32.5 | 16.0 / 34.1 | 19.7 / 50.9 | 15.6 / 31.5 | 15.6 / 36.6 |
+| 3 | 17.4 / 35.8 | 15.6 / 29.4 | 19.2 / 36.3 | 15.4 / 27.7 | |
+
+**The target, half of the release's p99, is missed.** That would be about 18 ms, and at 100 actions/s the same layout has a p50 of 10.5 and a p99 of 18.4 ms. Twelve stages, three of which wait for two disks,
+take that long with no queue at all. Moving background work cannot reach it; fewer or faster round trips can.
+
+**Aligned collections** started at multiples of about 2 s of the wall clock on all nodes, so that fewer actions would meet one. That share fell from 7% to 2.5%, but those actions had a p50 of 29 to 30 ms
+and the worst window rose from 48 to 54 ms. It was not kept.
+
+**Allocation was not reduced.** A node allocates about 95 KB per action, and no site has more than 8% of that. The partition cache has 15%, the copies of write payloads 18%, and Raft's messages most of the rest.
+Removing every collection would lower p99 by 5 to 13%, as the table shows.
+
+A second series had four runs of 96 s with 385 to 930 s of steal time, and is discarded. It compared slices of 0.08, 0.25 and 1 ms, so `SliceTime` has no measured optimum.
+
+## After a failover
+
+One of the three nodes was killed at 920 actions/s, in one run with 0.2 s of steal time. No action failed. The uncached reads are those of one survivor.
+
+| Second | -2 | -1 | 0 | 1 | 2 | 3 | 4 | 5 to 8 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Action p99, ms | 35 | 40 | 46 | 32 | 28 | 32 | 35 | 43 to 54 |
+| Requests with an uncached read | 180 | 208 | 1,256 | 597 | 431 | 450 | 326 | 216 to 287 |
+
+The cold caches cost about a tenth of a CPU for one second. The later rise, mostly during a flush, is larger. This data fits in memory.
+
+## The late peak after an overload
+
+`burst` with caches of 256 MiB reproduced it, in one run with 0.9 s of steal time. Each column is 4 s of one node.
+
+| Seconds from the end of the burst | -24 | 0 | 4 | 8 | 12 | 16 | 20 | 24 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Action p99, ms | 40 | 43 | 46 | 46 | 126 | 39 | 44 | 33 |
+| Sublevels of level 0 | 7 | 13 | 12 | 14 | 11 | 6 | 4 | 5 |
+| ms per second in uncached reads, waits included | 87 | 151 | 170 | 274 | 469 | 161 | 120 | 102 |
+
+The guess was that the debt ratio would lift the pacer's budget. It stayed below 0.42, and the budget at 38 to 46 MB/s. Instead the burst leaves level 0 twice as deep, and it stays so until one long compaction ends,
+since that is paced by the writes. Uncached reads are meanwhile more frequent and slower. The peak came in the interval in which the depth fell, so the cold blocks of the new tables probably add to it; that was not measured.
+Repaying the debt faster, in idle CPU time, is the candidate. It was not tried.
 
 ## The log
 

@@ -13,6 +13,8 @@ import (
 // CPUs. Above that write rate the lists grow until they are full (journal/background-work.md).
 const (
 	earlyDrainCPUShare = 1.0 / 32
+	// maxEarlyDrainCPUCount bounds the CPUs of which that is a share. On more, a full list rarely delays another thread.
+	maxEarlyDrainCPUCount = 2
 	// maxEarlyDrainBurst lets all followers apply at one tick.
 	maxEarlyDrainBurst = 10 * time.Millisecond
 	drainTimePerWrite  = time.Microsecond
@@ -21,7 +23,8 @@ const (
 
 // newEarlyDrainBudget returns a limiter whose tokens are nanoseconds.
 func newEarlyDrainBudget(cpuCount int) *rate.Limiter {
-	return rate.NewLimiter(rate.Limit(earlyDrainCPUShare*float64(cpuCount)*float64(time.Second)), int(maxEarlyDrainBurst))
+	share := earlyDrainCPUShare * float64(min(cpuCount, maxEarlyDrainCPUCount))
+	return rate.NewLimiter(rate.Limit(share*float64(time.Second)), int(maxEarlyDrainBurst))
 }
 
 func (l *WriteList) estimateDrainTime() time.Duration {
