@@ -34,7 +34,7 @@ So the fleet had recovered, and then [drifted](bugs/steady-p99-drifts.md). The c
 `overload/check_redis_actions.py` in test/knownissues repeats that run.
 
 **`overload-http-tenant`** missed its bound on timeouts in every run. The bursting clients send no timeout, and their refused stages take up to the action's 2 s, which fits [the pauses of connections that ignore hints](bugs/pause-until-timeout.md).
-[A later trace](bugs/pauses-add-up-to-timeouts.md) confirmed that the pauses cause timeouts. `overload/check_http_tenant.py` repeats the run with seed 42004.
+[A later trace](bugs/pauses-add-up-to-timeouts.md) confirmed that the pauses cause timeouts. [The fair queue](fair-queue.md) has since replaced them.
 
 Three earlier runs had at most 0.4% timeouts. To look for a regression, 06e9f0f3, which recorded them, ran with `--duration 3s`, so without a recovery check:
 

@@ -28,4 +28,4 @@ The second scenario stands for a single earlier run, in which 55% of a quiet ten
 The last two columns are the bursting tenant's, and are part of [an open bug](http-retries-break-actions.md).
 
 **Cost.** Such a client's three attempts still take 0.9 to 1.8 s at p99, which is the pause. A client that does not send its timeout can still give up during pauses.
-In [later runs](../overload-recovery-runs.md#the-misses) of `overload-http-tenant`, 3 to 7% of the actions timed out, and 34% on a contended host. That is [**open**](pauses-add-up-to-timeouts.md), and `overload/check_http_tenant.py` in test/knownissues shows it.
+In [later runs](../overload-recovery-runs.md#the-misses) of `overload-http-tenant`, 3 to 7% of the actions timed out, and 34% on a contended host. [The fair queue](../fair-queue.md) has since replaced the pauses.
