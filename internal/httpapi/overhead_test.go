@@ -75,11 +75,12 @@ func sendGet(transport *http.Transport, request *http.Request) {
 	}
 }
 
-func requireDuration(t *testing.T, description string, minDuration, maxDuration time.Duration, run func()) {
+func requireMaxDuration(t *testing.T, description string, maxDuration time.Duration, run func()) {
 	t.Helper()
 	start := time.Now()
-	if run(); time.Since(start) < minDuration || time.Since(start) > maxDuration {
-		t.Errorf("%s took %s, expected %s to %s", description, time.Since(start), minDuration, maxDuration)
+	run()
+	if time.Since(start) > maxDuration {
+		t.Errorf("%s took %s, expected at most %s", description, time.Since(start), maxDuration)
 	}
 }
 
@@ -136,7 +137,7 @@ func TestRefusalsAreImmediateWhileTheCPUHasRoom(t *testing.T) {
 		var calls sync.WaitGroup
 		for range 1000 {
 			calls.Go(func() {
-				requireDuration(t, "a refusal", 0, 5*time.Millisecond, func() { sendGet(transport, newTenantGet("heavy")) })
+				requireMaxDuration(t, "a refusal", 5*time.Millisecond, func() { sendGet(transport, newTenantGet("heavy")) })
 			})
 			time.Sleep(time.Millisecond)
 		}
@@ -155,7 +156,7 @@ func TestSharedProxyServesItsOtherTenants(t *testing.T) {
 		startFlood(t, 16, func() func() { return func() { send("heavy") } })
 		for range 3 {
 			time.Sleep(300 * time.Millisecond)
-			requireDuration(t, "another tenant's call", 0, testHint/4, func() { send("light") })
+			requireMaxDuration(t, "another tenant's call", testHint/4, func() { send("light") })
 		}
 	})
 }
@@ -172,7 +173,7 @@ func TestFloodBeyondTheConnectionLimitLeavesOtherTenantsTheirConnections(t *test
 		})
 		for range 20 {
 			time.Sleep(50 * time.Millisecond)
-			requireDuration(t, "another tenant's call", 0, 10*time.Millisecond, func() {
+			requireMaxDuration(t, "another tenant's call", 10*time.Millisecond, func() {
 				requireBody(t, light.sendRequest(testGetLine, "", lightHeader), "7")
 			})
 		}
@@ -186,7 +187,7 @@ func TestIdleServerAcceptsAtOnceAfterAStall(t *testing.T) {
 			f.server.cpuDelay.addSample(time.Now(), time.Second)
 		}
 		time.Sleep(time.Second)
-		requireDuration(t, "a call behind 1,000 silent connections", 0, 20*time.Millisecond, func() {
+		requireMaxDuration(t, "a call behind 1,000 silent connections", 20*time.Millisecond, func() {
 			for range 1000 {
 				_ = f.dialServer().Close()
 			}
