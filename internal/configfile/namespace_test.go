@@ -58,6 +58,7 @@ func TestInvalidNamespaceEntryNamesItsLineAndValue(t *testing.T) {
 		`{name: chat, shard_key: {separator: ":", field: 010}}`:               "leading zero",
 		`{name: chat, shard_key: {field: 2}}`:                                 `separator=""`,
 		`{name: chat, shard_key: {separator: "12345678901234567", field: 2}}`: "1 to 16 bytes",
+		`{name: chat, shard_key: {separator: !!binary "/w==", field: 1}}`:     "must be UTF-8",
 		`{name: chat, shard_key: {}}`:                                         `separator=""`,
 		`{name: chat, shard_key: }`:                                           `"shard_key" has no value`,
 		`{name: chat, shard_key: {separator: ~, field: 2}}`:                   `"separator" has no value`,

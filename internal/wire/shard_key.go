@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"unicode/utf8"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
@@ -104,6 +105,8 @@ func (x *ShardKey) Validate() (parameter string, err error) {
 		return "", nil
 	case x.Separator == "" || len(x.Separator) > MaxSeparatorBytes:
 		return "separator", fmt.Errorf("separator=%.40q must have 1 to %d bytes", x.Separator, MaxSeparatorBytes)
+	case !utf8.ValidString(x.Separator):
+		return "separator", fmt.Errorf("separator=%q must be UTF-8", x.Separator)
 	case x.Field == 0 || x.Field > MaxShardKeyField:
 		return "field", fmt.Errorf("field=%d must be from 1 to %d", x.Field, MaxShardKeyField)
 	case len(x.unknownFields) > 0:
