@@ -16,7 +16,7 @@ The starting design follows Paxos Quorum Reads: two voters report the highest in
 - **Followers wait for the leader, not the leader for its log.** A follower can apply an entry first. The starting design closed that by making every leader
   read wait for its own touch index, which costs a lookup per get and a replication round on each hot key. Limiting the commit index that the leader sends would also
   work, but would delay splits and configuration changes by a heartbeat. Instead the leader sends its applied index, and a follower serves nothing beyond it.
-  Raft is unchanged, and an earlier release, which sends none, has no data served on its behalf. The price is that the followers learn of the last write up to 100 ms late.
+  Raft is unchanged, and an earlier release, which sends none, has no data served on its behalf. The price is that the followers learn of the last write up to 100 ms late, and 150 ms with [commit notices](fewer-frames.md#commit-notices).
   These three were compared by reasoning; only the last was built.
 - **Exact hashes, not buckets.** With 4,096 buckets and ten writes in flight, about one batch of 25 gets in eight would collide, and then wait for the whole election.
   Two maps of 1,024 hashes have no such collisions. What they forget raises a base index for all keys, which also covers restarts and snapshots.

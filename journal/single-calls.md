@@ -25,6 +25,8 @@ busy storage node. So the client estimates queueing as TCP Vegas does, from the 
 lowest. Below 1 ms it holds nothing. Above, it holds a call for at most twice the estimate, so a frame that is stuck does not hold others
 for long. A call that has only just missed a frame is not held, because it would double the latency of its stage.
 
+Later, a narrower rule [let such a goroutine rejoin on an idle cluster too](fewer-frames.md#rejoining-after-a-write).
+
 The opener of a group sends it. Earlier, the response's callback sent a held group at once, before the callers that it woke had
 joined, which kept the two sets apart for good.
 
