@@ -18,7 +18,7 @@ count of snapshot bytes over the time from the first to the last one, and the CP
 | Socket | 10% | 9%, and 4% to join fragments |
 | Writing files | | 20% |
 
-The disk writes 2,330 MB/s. At 3 CPU-s per GB, 600 MB/s needs 1.8 cores on the receiver, and 8 transfers can use that many.
+The disk writes 2,330 MB/s (fio, an earlier measurement). At 3 CPU-s per GB, 600 MB/s needs 1.8 cores on the receiver, and 8 transfers can use that many.
 
 **A wrong guess:** an earlier measurement, on an overloaded machine and with 8 GB, gave 13 CPU-s per GB on the sender, so sending table files seemed necessary. At 4.4 it is not,
 and it was not built. It would save the iterator and the table writer, about a quarter of each end, but only if the receiver stopped checking rows. A table also holds other shards'
@@ -46,6 +46,21 @@ On 4 CPUs that all three nodes shared, on a busy machine, 1.04 GB. Each row incl
 | Slices | 841, 457, 499 | 1.8, 3.9, 2.8 | 2.1, 3.4, 3.1 |
 
 The noise exceeds the effect of the last two rows.
+
+## Under load
+
+The same machine, with the gateway and 50 `chat` actions a second on the same 4 CPUs, in three alternating pairs. The baseline is 8 s with the node down. The rebuild
+is followed for at most 16 s, so the ramp from 16 MiB/s weighs heavily. No action failed and no answer was wrong.
+
+| | Before | After |
+| --- | --- | --- |
+| Idle, MB/s | 231, 246, 215 | 463, 425, 271 |
+| Under load, MB/s | 69, 60, 52 | 114, 77, 57 |
+| Median p99 of 1 s windows in ms, baseline and rebuild | 15 and 20, 16 and 28, 64 and 157 | 17 and 17, 23 and 39, 153 and 181 |
+| Worst window of the rebuild, ms | 27, 38, 248 | 57, 88, 520 |
+
+**The targets of 600 MB/s when idle, and of 200 MB/s with p99 within 1.25 times, are not shown.** The worst window is twice as high as before, probably because the faster ramp
+fills the shared CPUs before the mean latency reports it. The machine's load average was about 90, and nodes with CPUs of their own were not measured.
 
 ## The time left
 
