@@ -34,6 +34,7 @@ The first version passed every older test after two fixes, and failed about a th
 | One shard moved to one node 85 times | The demoted voter counted as a started move, whose lower thresholds returned it | A learner older than a voter returns only to remove a defect of rank 1 to 6 |
 | Nodes gave up shards while they received one | Transfers and removed replicas lowered the usable space | Both are counted |
 | An exchange beside a link that had just been cut | Only the learner's links were checked | Every link of the new set |
+| A repair waited for good, in 1 of 3,000 seeds | Its target had learners of shards without a leader, and the former planner awaited those too | Learners that receive nothing count as used space |
 | A zone's balancing waited for good | Its best move needed a cut link | Such groups are skipped |
 
 In about 1% of seeds a light shard still visits one node twice, as the counts follow the weights. The test permits that and no third visit.

@@ -81,7 +81,9 @@ func (p *planner) findStartedMove(shard *shardPlan, learner *ReplicaView) (best 
 func (p *planner) isEligible(shard *shardPlan, source, target *nodePlan) bool {
 	if source == nil {
 		// A voter in a crash loop, or one that only some peers reach, is better than none.
-		if !target.isHealthy() && (!target.NodeView.isHealthy() || shard.awaitsCrashLoop) || target.exceedsRepairLimit(shard, 0) {
+		isUsable := target.isHealthy() || target.NodeView.isHealthy() && !shard.awaitsCrashLoop
+		// startMove waits for transfers, but learners that receive nothing may keep their space for good.
+		if !isUsable || target.exceedsRepairLimit(shard, target.incomingBytes*uint64(toInt(target.receivingCount == 0))) {
 			return false
 		}
 	} else if !target.isStable && (!shard.mustMoveFrom(source) || !target.isHealthy() && !target.mayReturn) {

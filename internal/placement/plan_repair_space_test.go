@@ -102,3 +102,21 @@ func TestLostNodeIsRepairedWithinTheLimit(t *testing.T) {
 	r.runWithDisks(15 * time.Minute)
 	r.RequireRepaired()
 }
+
+// The learner's shard has no leader, so its copy never ends.
+func TestRepairDoesNotWaitForAStoppedTransfer(t *testing.T) {
+	m := newModelCluster(t, 1, 3, 3, 2, Policy{})
+	blocked, spare, stopped, repaired := m.AddNode(3), m.AddNode(3), m.Shards[1], m.Shards[2]
+	m.setFreeBytes(blocked, 1<<30)
+	stopped.Usage, repaired.Usage = &wire.ShardUsage{SizeBytes: 500 << 20}, &wire.ShardUsage{SizeBytes: 500 << 20}
+	m.ApplyChange(stopped, nil, &wire.ChangeReplicas{AddLearnerNodeId: blocked.Id})
+	// With storage-0, this voter is a majority that is down.
+	lost := m.AddNode(3)
+	stopped.Descriptor.FindReplicaOnNode(m.State.Nodes[1].Id).NodeId = lost.Id
+	delete(stopped.ReplicaByNodeID, m.State.Nodes[1].Id)
+	m.AdvanceRaft()
+	m.StopNode(lost, false)
+	m.StopNode(m.State.Nodes[0], false)
+	m.runFor(time.Minute)
+	requireEqual(t, "the spare has a voter", repaired.Descriptor.FindReplicaOnNode(spare.Id).IsVoter(), true)
+}
