@@ -16,6 +16,8 @@ const (
 	refusalCost    = 40
 	connectionCost = 50
 	handshakeCost  = 500
+	// abandonedCost is what a connection costs besides its opening if its client times out.
+	abandonedCost = 150
 	// These apply to a request that is refused only after it has been admitted, or after its body has been decoded.
 	executionCost = 120
 	byteCost      = 0.004
@@ -24,7 +26,7 @@ const (
 	servedCredit = 10 * refusalCost
 	// windowCost of overhead passes in the time that one request waits for the CPU, so a request finds about that much ahead of it.
 	windowCost = 50
-	burstCost  = 2000
+	burstCost  = 16_000
 	// maxDelaySample sets the lowest rate, which is that of a server that is busy for other reasons.
 	maxDelaySample   = 8 * time.Millisecond
 	delaySampleCount = 16
@@ -40,25 +42,27 @@ func (m *delayMeter) addSample(delay time.Duration) {
 	m.meanNanos.Add((int64(min(max(delay, 0), maxDelaySample)) - m.meanNanos.Load()) / delaySampleCount)
 }
 
-func (m *delayMeter) computeOverheadRate(time.Time) float64 {
-	return windowCost / max(time.Duration(m.meanNanos.Load()), time.Microsecond).Seconds()
-}
-
-// waitForTurn reports whether the work had to wait. After work.MaxWait it goes on out of turn.
-func (s *Server) waitForTurn(work quota.Work) bool {
-	isTurn, hasWaited := s.overhead.Wait(s.draining, work)
-	// The bound keeps the debt of a flood from outlasting it.
-	if !isTurn && s.overhead.PredictWait(time.Now(), work.Tenant, true) < quota.RetryAfter {
-		s.overhead.Charge(time.Now(), work.Tenant, work.Cost)
+// computeOverheadRate also uses the delay of the gateway's other requests. A request on a connection that has
+// waited to be accepted shows too short a delay.
+func (s *Server) computeOverheadRate(now time.Time) float64 {
+	delay := time.Duration(s.cpuDelay.meanNanos.Load())
+	if fleet := s.options.Fleet; fleet != nil {
+		delay = max(delay, min(fleet.GetQueueDelay(now), maxDelaySample))
 	}
-	return hasWaited
+	return windowCost / max(delay, time.Microsecond).Seconds()
 }
 
 // waitToAccept precedes the first read of stream. Later connections wait in the kernel meanwhile.
 func (s *Server) waitToAccept(stream *rejectingConn) {
-	if s.waitForTurn(quota.Work{Tenant: unknownTenant{}, Cost: stream.getOpeningCost(), MaxWait: quota.MaxAcceptedWait}) {
-		s.acceptResumedAt = time.Now()
+	work := quota.Work{Tenant: unknownTenant{}, Cost: stream.getOpeningCost(), MaxWait: quota.MaxAcceptedWait}
+	if _, hasWaited := s.overhead.Wait(s.draining, work); hasWaited {
+		s.acceptResumedAt.Store(new(time.Now()))
 	}
+}
+
+// isAcceptDelayed reports whether a client that reconnected now would probably wait to be accepted.
+func (s *Server) isAcceptDelayed(now time.Time) bool {
+	return now.Sub(*s.acceptResumedAt.Load()) < quota.MaxAcceptedWait
 }
 
 func (c *rejectingConn) getOpeningCost() float64 {
@@ -92,7 +96,14 @@ func (e *exchange) waitToRefuse() {
 	}
 	// A short timeout must not be a way around the queue.
 	maxWait := max(e.call.Timeout()-time.Since(e.startedAt), quota.MaxAcceptedWait)
-	if e.server.waitForTurn(quota.Work{Tenant: e.tenant, Cost: cost, MaxWait: maxWait}) {
+	s := e.server
+	isTurn, hasWaited := s.overhead.Wait(s.draining, quota.Work{Tenant: e.tenant, Cost: cost, MaxWait: maxWait})
+	// A client whose refusal gets no turn times out and reconnects, so only fewer accepts can slow it further.
+	// The bound keeps that debt from outlasting the flood.
+	if !isTurn && s.overhead.PredictWait(time.Now(), unknownTenant{}, true) < quota.MaxAcceptedWait {
+		s.overhead.Charge(time.Now(), unknownTenant{}, abandonedCost)
+	}
+	if hasWaited {
 		// A waiting connection adds no concurrency, so the wait must not count toward its rebalancing.
 		e.connection.lastRequestAt = time.Now()
 	}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -156,11 +158,9 @@ func (r *Replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Messa
 func (r *Replica) sendRaftMessage(message *raftpb.Message) {
 	isDeferred, appliedIndex := r.isCommitNotice(message), r.quorumReads.leaderAppliedIndex.Load()
 	if isDeferred || message.GetCommit() > appliedIndex {
-		// A heartbeat tells the follower what has been committed and applied.
-		r.election.needsHeartbeat = true
-		r.scheduleTick(activeTickInterval)
+		r.scheduleCommitNotices()
 	}
-	if isDeferred {
+	if isDeferred || peer.HasCommitNoticeContext(message.Context) {
 		return
 	}
 	remote, encoded := r.getPeer(message.GetTo()), encodeRaftMessage(r.ShardID, message)
@@ -184,9 +184,11 @@ func (r *Replica) isLargeProbe(message *raftpb.Message) bool {
 }
 
 // isCommitNotice reports whether message only tells a follower that writes have committed. No
-// client waits for a follower to apply, so the next entry or heartbeat carries that instead.
+// client waits for a follower to apply, so the next entry or heartbeat carries that instead. The sender of a
+// checksum command does wait for every follower.
 func (r *Replica) isCommitNotice(message *raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !r.election.isProbing && r.canPropose()
+	return message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !r.election.isProbing && r.canPropose() &&
+		!slices.ContainsFunc(r.proposals.inFlight, func(own *proposal) bool { return own.command.ComputeChecksum })
 }
 
 // isPausedFollower reports whether entries are withheld from a follower with a critical disk or
