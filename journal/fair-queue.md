@@ -72,7 +72,8 @@ The first build had neither the stricter target nor saved refunds. Both builds p
 | `overload-large-reads`, 533 | First build | About 1.2 | None refused | 0 |
 
 - **The onset decides a p99 over 15 s.** The controller admits the flood's first 30 to 50 ms, the CPU's wait rises, and the window nearly closes. Each waiting refusal then makes a pool open a connection. A burst that
-  covers those refusals avoids the connections, which cost more.
+  covers those refusals avoids the connections, which cost more. The burst is now 16 ms, because a tenant gets half while new connections are in debt too.
+  The price is the start of a closed loop: in virtual time, the quiet p99 of that second is 77 ms instead of the 45 ms at a burst of 2 ms.
 - **In the flood, 92% of its own actions time out,** and each timeout costs a close and an accept, about 200 µs in all. That is 4,500 a second whatever the refusals do, so each refusal that gets no turn now slows
   the accepts. At half the scale on six cores, the others' p99 ratio went from 2.3 to 1.6 (1.7 at a cost of 400 µs). Other tenants' new HTTP connections then wait in the same kernel queue. Turns per remote host would spare
   them where the flood has its own hosts; that was not built.
@@ -83,3 +84,21 @@ The first build had neither the stricter target nor saved refunds. Both builds p
 - **Five times the capacity in single batches of ten gets,** on two gateway CPUs, had a goodput of 0.53 instead of 0.18, and 42% timeouts with either build. Both runs were invalid.
 
 The sidecar's Redis port has one tenant, and keeps [its own shedding](sidecar-overload.md). TLS handshakes on the binary port keep their slots.
+
+The final build ran only at half the scale, on six cores of a busy machine, once each. All of the other tenants' actions succeeded.
+
+| Scenario | Others' p99 ratio | Refusal p99, ms | Steal |
+| --- | --- | --- | --- |
+| `overload-http-flood` | 1.86 | 2,654 | 0.1 |
+| `overload-http-refusals` | 3.49 | 92 | 3.5 |
+| `overload-ignored-hints`, at a sixth of the scale | 1.97 | 492 | 10.1 |
+
+## Bounds that changed
+
+- Behind a shared proxy with four connections, another tenant's call may take 25 ms instead of 5. It queues in the proxy behind 16 refusals, which now take turns. The exemption that gave 5 ms could be claimed by any flood with one header.
+- Overdue large reads may add 1.2 s of debt, or 38 MiB at the lowest rate, instead of 8 MiB. That is what one queue accepts, and a new action's read can now be overtaken until it is overdue.
+- Beside a second tenant in debt, a tenant regains lookups at half of the rate, and does so at once. The bucket returned none for 0.4 s.
+
+## Size
+
+The code outside tests grew by about 90 lines, which misses the aim of less code. The named constants of this area went from 24 to 19.

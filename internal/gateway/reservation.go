@@ -114,7 +114,7 @@ func (e *execution) resizeReadLocked(now time.Time, index int, refusal *wire.Res
 	work := quota.Work{
 		Tenant: e.resources.tenant, Cost: float64(sizeBytes), IsInProgress: e.info.InProgress, MaxWait: quota.ComputeMaxWait(e.deadline.Sub(now)),
 	}
-	e.gateway.largeReads.Enqueue(work, func() { e.resumeRead(index, sizeBytes) })
+	e.gateway.largeReads.Enqueue(work, func(mayStart bool) { e.resumeRead(index, sizeBytes, mayStart) })
 	return true
 }
 
@@ -130,9 +130,7 @@ func (e *execution) decideLargeReadsLocked(now time.Time, taskIndexes []int32, r
 	totalWait := wait * time.Duration(e.countPacedRounds(taskIndexes, results))
 	e.resources.hasAcceptedLargeReads = wait <= quota.MaxAcceptedWait && totalWait <= quota.ComputeAcceptedWait(e.deadline.Sub(now))
 	if !e.resources.hasAcceptedLargeReads {
-		// The hint exceeds the request's timeout, because a retry would only delay the refusal.
-		retryAfter := min(2*totalWait+quota.RetryAfter, wire.MaxTimeout)
-		e.resources.pacingRefusal = wire.NewRefusal(wire.CodeOverloaded, retryAfter, "the tenant has its share of the time for large reads")
+		e.resources.pacingRefusal = newPacingRefusal(totalWait)
 	}
 }
 
@@ -160,18 +158,21 @@ func isLargeReadRefusal(result *wire.Result) bool {
 }
 
 // resumeRead ends the wait of the task at index.
-func (e *execution) resumeRead(index, sizeBytes int) {
+func (e *execution) resumeRead(index, sizeBytes int, mayStart bool) {
 	e.mutex.Lock()
 	now := time.Now()
 	if !e.finished && e.results[index] == nil {
 		task := &e.tasks[index]
 		task.isPaced = false
-		if e.resources.resultCharge.TryAdd(sizeBytes) {
+		switch {
+		case !mayStart:
+			e.refuseReadLocked(index, newPacingRefusal(quota.MaxAcceptedWait))
+		case !e.resources.resultCharge.TryAdd(sizeBytes):
+			e.settleLocked(index, e.gateway.refuseForMemory(e.request.Tenant, "responses", 1))
+		default:
 			task.reservedBytes = int32(sizeBytes)
 			e.resources.tenant.MarkContended(now)
 			e.dispatchLocked(now)
-		} else {
-			e.settleLocked(index, e.gateway.refuseForMemory(e.request.Tenant, "responses", 1))
 		}
 	}
 	e.unlockAndContinue(now)
@@ -180,6 +181,12 @@ func (e *execution) resumeRead(index, sizeBytes int) {
 func (e *execution) refuseReadLocked(index int, refusal *wire.Result) {
 	e.countRefusals(causeMemory, 1)
 	e.settleLocked(index, refusal)
+}
+
+// newPacingRefusal has a hint beyond the request's timeout, because a retry would only delay the refusal.
+func newPacingRefusal(wait time.Duration) *wire.Result {
+	retryAfter := min(2*wait+quota.RetryAfter, wire.MaxTimeout)
+	return wire.NewRefusal(wire.CodeOverloaded, retryAfter, "the tenant has its share of the time for large reads")
 }
 
 // isLargeTransfer reports whether a storage response of payloadBytes is part of a large read or write, whose

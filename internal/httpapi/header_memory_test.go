@@ -54,6 +54,9 @@ func TestWaitingRequestHoldsNoHeaders(t *testing.T) {
 				f.dialServer().writeText(formatHead(putLine, 1, headers...))
 			}
 			time.Sleep(time.Second) // The connections are accepted in turns.
+			if acceptedCount := f.server.connectionCount.Load(); acceptedCount != connectionCount {
+				t.Fatalf("accepted_count=%d, expected %d", acceptedCount, connectionCount)
+			}
 			sizeBytes = (measureLiveHeap() - before) / connectionCount
 			time.Sleep(time.Minute)
 		})

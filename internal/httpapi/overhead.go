@@ -109,9 +109,8 @@ func (e *exchange) waitToRefuse() {
 	s := e.server
 	isTurn, hasWaited := s.overhead.Wait(s.draining, quota.Work{Tenant: e.tenant, Cost: cost, MaxWait: maxWait})
 	// A client whose refusal gets no turn times out and reconnects, so only fewer accepts can slow it further.
-	// The bound keeps that debt from outlasting the flood.
-	if !isTurn && s.overhead.PredictWait(time.Now(), unknownTenant{}, true) < quota.MaxAcceptedWait {
-		s.overhead.Charge(time.Now(), unknownTenant{}, abandonedCost)
+	if !isTurn {
+		s.overhead.TryCharge(unknownTenant{}, abandonedCost)
 	}
 	if hasWaited {
 		// A waiting connection adds no concurrency, so the wait must not count toward its rebalancing.

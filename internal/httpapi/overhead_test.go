@@ -234,9 +234,54 @@ func TestWaitToBeAcceptedIsNoQueueDelay(t *testing.T) {
 			return respondWith(&wire.Result{Value: []byte("7"), Version: 1})(request)
 		}), Options{})
 		defer server.Close()
-		server.overhead.Charge(sentAt, unknownTenant{}, 10*burstCost)
+		server.overhead.TryCharge(unknownTenant{}, 10*burstCost)
 		go func() { _ = server.Serve(stampedListener{listener, sentAt}) }()
 		f := &fixture{t: t, host: network.Host("client")}
 		requireBody(t, f.sendRequest(testGetLine, ""), "7")
+	})
+}
+
+// busyFleet is a gateway whose requests wait long for the CPU until busyUntil.
+type busyFleet struct {
+	fakeFleet
+	busyUntil time.Time
+}
+
+func (f *busyFleet) GetQueueDelay(now time.Time) time.Duration {
+	return min(max(f.busyUntil.Sub(now), 0), maxDelaySample)
+}
+
+func TestTenfoldBurstOnABusyGatewayIsRefusedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var requestCount atomic.Int64
+		f := startFixture(t, Options{Fleet: &busyFleet{busyUntil: time.Now().Add(time.Hour)}}, func(request *wire.Request) *wire.Response {
+			if requestCount.Add(1)%10 == 1 {
+				return respondWith(&wire.Result{Version: 1})(request)
+			}
+			return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, testHint, "shed")}
+		})
+		transport := f.newTransport(0)
+		for range 4000 {
+			requireMaxDuration(t, "a call", 0, func() { sendGet(transport, newTenantGet("heavy")) })
+			time.Sleep(500 * time.Microsecond)
+		}
+	})
+}
+
+func TestNewConnectionsDoNotWaitAfterTheOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Second) })
+		overloadEnd := time.Now().Add(3 * time.Second)
+		f := startFixture(t, Options{Fleet: &busyFleet{busyUntil: overloadEnd}}, func(request *wire.Request) *wire.Response {
+			if time.Sleep(5 * time.Millisecond); time.Now().After(overloadEnd) {
+				return respondWith(&wire.Result{Version: 1})(request)
+			}
+			return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, testHint, "shed")}
+		})
+		transport := f.newTransport(0)
+		transport.DisableKeepAlives = true
+		startFlood(t, 200, func() func() { return func() { sendGet(transport, newTenantGet("heavy")) } })
+		time.Sleep(time.Until(overloadEnd) + 2*testHint)
+		requireMaxDuration(t, "a call after the overload", 5*time.Millisecond, func() { sendGet(transport, newTenantGet("heavy")) })
 	})
 }

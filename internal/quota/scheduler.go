@@ -97,15 +97,19 @@ func (s *Scheduler) tryStartLocked(tenant any, cost float64) bool {
 	return true
 }
 
-// Charge adds the cost of work that could not wait to the debt of tenant.
-func (s *Scheduler) Charge(now time.Time, tenant any, cost float64) {
+// TryCharge adds the cost of work that has had no turn to the debt of tenant, unless that already takes MaxAcceptedWait to repay.
+func (s *Scheduler) TryCharge(tenant any, cost float64) bool {
 	if s == nil {
-		return
+		return true
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.advanceLocked(now)
+	s.advanceLocked(time.Now())
+	if s.predictWaitLocked(tenant, true) >= MaxAcceptedWait {
+		return false
+	}
 	s.queue.Charge(tenant, cost)
+	return true
 }
 
 // Refund is fairqueue.Queue.Refund.
@@ -133,17 +137,12 @@ func (s *Scheduler) predictWaitLocked(tenant any, isInProgress bool) time.Durati
 	return time.Duration(s.queue.PredictCost(tenant, isInProgress) / s.slowestRate * float64(time.Second))
 }
 
-// Enqueue adds work for which TryStart has failed, and calls start once, on another goroutine. start must not block.
-// After work.MaxWait the work starts out of turn rather than being refused late, and its debt then refuses later work.
-func (s *Scheduler) Enqueue(work Work, start func()) {
+// Enqueue adds work for which TryStart has failed, and calls resume once, on another goroutine. resume must not block. After
+// work.MaxWait the work starts out of turn rather than being refused late, unless its tenant's debt exceeds MaxAcceptedWait.
+func (s *Scheduler) Enqueue(work Work, resume func(mayStart bool)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.enqueueLocked(work, func(isTurn bool) {
-		if !isTurn {
-			s.Charge(time.Now(), work.Tenant, work.Cost)
-		}
-		start()
-	})
+	s.enqueueLocked(work, func(isTurn bool) { resume(isTurn || s.TryCharge(work.Tenant, work.Cost)) })
 }
 
 func (s *Scheduler) enqueueLocked(work Work, resume func(isTurn bool)) (expiry *time.Timer) {

@@ -44,7 +44,7 @@ func TestLargeReadsThatDelayNothingDoNotWait(t *testing.T) {
 func TestWorkLeavesTheQueueUnchargedAfterMaxWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, startedAt := NewScheduler(Resource{Burst: 1, GetRate: func(time.Time) float64 { return 1 }}), time.Now()
-		s.Charge(startedAt, "tenant", 5)
+		s.TryCharge("tenant", 5)
 		isTurn, hasWaited := s.Wait(t.Context(), Work{Tenant: "tenant", Cost: 100, MaxWait: time.Second})
 		if isTurn || !hasWaited || time.Since(startedAt) != time.Second {
 			t.Errorf("is_turn=%t, has_waited=%t after %s, expected false, true and 1s", isTurn, hasWaited, time.Since(startedAt))
@@ -55,14 +55,23 @@ func TestWorkLeavesTheQueueUnchargedAfterMaxWait(t *testing.T) {
 	})
 }
 
-func TestOverdueWorkStartsAndItsDebtDelaysLaterWork(t *testing.T) {
+func TestOverdueWorkStartsUpToABound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, started := NewScheduler(Resource{Burst: 1, GetRate: func(time.Time) float64 { return 1 }}), make(chan struct{})
-		s.Charge(time.Now(), "tenant", 5)
-		s.Enqueue(Work{Tenant: "tenant", Cost: 100, MaxWait: time.Second}, func() { close(started) })
-		<-started
-		if wait := s.PredictWait(time.Now(), "tenant", true); wait.Round(time.Millisecond) != 103*time.Second {
-			t.Errorf("predicted wait=%s, expected 103s with the overdue work", wait)
+		const sizeBytes, readCount = 1 << 20, 200
+		s := New(GatewayLimits).NewLargeReadScheduler(func(time.Time) time.Duration { return time.Second })
+		s.TryStart(time.Now(), "tenant", sizeBytes)
+		resumed := make(chan bool, readCount)
+		for range readCount {
+			s.Enqueue(Work{Tenant: "tenant", Cost: sizeBytes, MaxWait: time.Millisecond}, func(mayStart bool) { resumed <- mayStart })
+		}
+		startCount := 0
+		for range readCount {
+			if <-resumed {
+				startCount++
+			}
+		}
+		if expected := int(MaxAcceptedWait.Seconds()*minBytesPerSecond / sizeBytes); startCount != expected {
+			t.Errorf("%d of %d overdue reads started, expected %d", startCount, readCount, expected)
 		}
 	})
 }

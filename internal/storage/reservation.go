@@ -39,9 +39,13 @@ func (e *execution) waitForTurn(now time.Time, tenant *quota.Tenant) bool {
 		return false
 	}
 	work := quota.Work{Tenant: tenant, Cost: sizeBytes, IsInProgress: e.request.ActionInProgress, MaxWait: quota.ComputeMaxWait(e.deadline.Sub(now))}
-	e.node.largeReads.Enqueue(work, func() {
+	e.node.largeReads.Enqueue(work, func(mayStart bool) {
 		e.pacedFor = time.Since(now)
-		e.enqueue()
+		if mayStart {
+			e.enqueue()
+		} else {
+			e.refuse(2*quota.MaxAcceptedWait, "the tenant has its share of the time for large reads")
+		}
 	})
 	return true
 }

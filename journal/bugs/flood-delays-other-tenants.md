@@ -1,6 +1,6 @@
 # A flood delays other tenants
 
-**Found by** a model's review of [limits](../limits.md). **Fixed in part** by [the fair queue](../fair-queue.md). In virtual time the quiet p99 is now 17 ms beside gets of 100 KiB, and 45 ms in the first second of small gets.
+**Found by** a model's review of [limits](../limits.md). **Fixed in part** by [the fair queue](../fair-queue.md). In virtual time the quiet p99 is now 17 ms beside gets of 100 KiB, and 77 ms in the first second of small gets.
 
 **Symptom.** One gateway, three storage nodes and the clients shared four busy cores, one run each. 500 closed-loop HTTP clients flooded for 10 s of 14, beside a tenant whose p99 alone was 5 ms.
 
