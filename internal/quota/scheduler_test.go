@@ -70,7 +70,7 @@ func TestOverdueWorkStartsUpToABound(t *testing.T) {
 				startCount++
 			}
 		}
-		if expected := int(MaxAcceptedWait.Seconds()*minBytesPerSecond / sizeBytes); startCount != expected {
+		if expected := int(MaxAcceptedWait.Seconds() * minBytesPerSecond / sizeBytes); startCount != expected {
 			t.Errorf("%d of %d overdue reads started, expected %d", startCount, readCount, expected)
 		}
 	})
