@@ -69,23 +69,28 @@ func TestReadSkippedForSizePrecedesLaterWrite(t *testing.T) {
 	})
 }
 
+// Each executor has its own cluster. One batch fills about six of the simulation's 128 KiB memtables, so storage
+// refuses a second batch until they are flushed, and only the SDK retries that refusal.
 func TestLongAlternatingBatchFinishesWithinDefaultTimeout(t *testing.T) {
-	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
-		for name, execute := range s.listBatchExecutors() {
-			request := &wire.Request{Namespace: "default"}
-			for range wire.MaxBatchOperations / 2 {
-				request.Operations = append(request.Operations,
-					&wire.Operation{Type: wire.OpIncrement, PartitionKey: []byte(name), Options: &wire.OperationOptions{Delta: 1}},
-					&wire.Operation{Type: wire.OpGet, PartitionKey: []byte(name)})
-			}
-			response := execute(t.Context(), request)
-			for index := 1; index < len(request.Operations); index += 2 {
-				if get := response.ResultAt(index); string(get.Value) != fmt.Sprint(index/2+1) || get.Version != response.ResultAt(index-1).Version {
-					t.Fatalf("%s: results[%d]=%v after %v", name, index, get, response.ResultAt(index-1))
+	t.Parallel()
+	for _, name := range []string{"sdk", "gateway"} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+				request := &wire.Request{Namespace: "default"}
+				for range wire.MaxBatchOperations / 2 {
+					request.Operations = append(request.Operations,
+						&wire.Operation{Type: wire.OpIncrement, PartitionKey: []byte(name), Options: &wire.OperationOptions{Delta: 1}},
+						&wire.Operation{Type: wire.OpGet, PartitionKey: []byte(name)})
 				}
-			}
-		}
-	})
+				response := s.listBatchExecutors()[name](t.Context(), request)
+				for index := 1; index < len(request.Operations); index += 2 {
+					if get := response.ResultAt(index); string(get.Value) != fmt.Sprint(index/2+1) || get.Version != response.ResultAt(index-1).Version {
+						t.Fatalf("results[%d]=%v after %v", index, get, response.ResultAt(index-1))
+					}
+				}
+			})
+		})
+	}
 }
 
 // TestBatchOrderSurvivesResends sends random batches, each to a new partition, while responses are lost,
