@@ -49,6 +49,23 @@ func TestSnapshotRateFollowsForegroundTraffic(t *testing.T) {
 	requireRate("without foreground traffic", maxRate, maxRate, maxChunkBytes)
 }
 
+func TestSnapshotRateStaysWithinItsConfiguredMaximum(t *testing.T) {
+	const maxRate = 128 << 20
+	pacer, now := newRatePacer(maxRate), time.Now()
+	pacer.updateRate(now, false, true)
+	for range time.Minute / latencyWindow {
+		pacer.windowBytes.Add(int64(float64(pacer.limiter.Limit()) * latencyWindow.Seconds()))
+		pacer.updateRate(now, true, true)
+	}
+	if limit := pacer.limiter.Limit(); limit != maxRate {
+		t.Fatalf("rate=%v after the ramp, expected %d", limit, maxRate)
+	}
+	pacer.decreaseRate(now)
+	if limit, chunkBytes := pacer.limiter.Limit(), computeChunkBytes(pacer.limiter); limit != maxRate/2 || chunkBytes>>16 != maxChunkBytes/2>>16 {
+		t.Fatalf("rate=%v and chunk_bytes=%d after a congestion, expected %d and about %d", limit, chunkBytes, maxRate/2, maxChunkBytes/2)
+	}
+}
+
 func TestLatencyBaselineIgnoresWhatSnapshotsAdd(t *testing.T) {
 	var monitor latencyMonitor
 	// runWindows returns whether the last window was elevated.
