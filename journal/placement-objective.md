@@ -18,7 +18,9 @@ squares of each node's replica count and weight (size plus sustained writes).
 - **Single moves replace replica swaps.** A heavy shard leaves, and the counts then return a light one. No controller needs to remember a swap.
 - **A learner names the replica that it replaces.** A leader of beb1449a drops that field, and the learner then replaces its best source.
 - **Nodes project their growth:** the log's minimum, five memtables, and the rise of the reserve. With a reserve of 75 MiB that is 28 MiB.
-  For a node of beb1449a half a reserve is assumed. The planner adds the transfers, since only it knows the queued ones.
+  The planner adds the transfers, since only it knows the queued ones.
+- **A node of beb1449a reports no growth,** so half a reserve is assumed, in a term below the single zone. That assumption first counted as an
+  overflow. A drain or repair beside such spares then put all three voters of every shard into one zone, although the shards fitted.
 - **Unequal disks get equal shares until they reach 75%.** Shares in proportion to capacity were rejected by reasoning: a disk ten times as large
   would take ten times the writes while every disk is nearly empty. The cost is a second move for the replicas that a small disk later gives up.
 - **A lasting cut link outranks the third zone.** The shard then survives any one node, but two of its voters can be lost with one zone until the

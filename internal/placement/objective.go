@@ -25,6 +25,8 @@ const (
 	drainingVoters
 	// singleZone is 1 if no voter survives the loss of one zone.
 	singleZone
+	// targetMayOverflow is 1 if the target lacks the margin and runs an earlier release, which does not report its growth.
+	targetMayOverflow
 	// lastingCutLinks stop the shard once the third voter fails.
 	lastingCutLinks
 	// sharedZone is 1 if the loss of one zone stops the shard.
@@ -107,6 +109,7 @@ func (p *planner) scoreMove(shard *shardPlan, source, target *nodePlan, isStarte
 	m.score[targetCutLinks] -= toInt(hasCutLink && isAbsent)
 	m.score[stalledVoters] += toInt(target.IsLive() && !target.isHealthy())
 	m.score[targetOverflows] = toInt(target.wouldOverflow(shard.sizeBytes))
+	m.score[targetMayOverflow] = toInt(target.lacksMargin(shard.sizeBytes) && target.Report.DiskGrowthBytes == nil)
 	// Without a known size, the target of a move off a full disk may be as full.
 	mayBeFull := source != nil && source.staysFull && !target.hasKnownSpace()
 	m.score[targetLacksMargin] = toInt(mayBeFull || target.lacksMargin(shard.sizeBytes))

@@ -160,14 +160,17 @@ func TestEquallyLowDisksMoveNothing(t *testing.T) {
 }
 
 func TestMarginNeverTakesTheLastCopyOutsideAZone(t *testing.T) {
-	for _, isRepair := range []bool{false, true} {
+	for _, test := range []struct{ isRepair, reportsGrowth bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		d := newDiskModel(t, 1, 4, 1<<20, 1<<20)
 		d.addSpare(3, 100<<30)
 		d.addSpare(6, 100<<30)
-		d.reportGrowth(d.addSpare(4, testReserveBytes/3), testReserveBytes/4)
-		d.reportGrowth(d.addSpare(5, testReserveBytes/3), testReserveBytes/4)
+		for _, index := range []int{4, 5} {
+			if spare := d.addSpare(index, testReserveBytes/3); test.reportsGrowth {
+				d.reportGrowth(spare, testReserveBytes/4)
+			}
+		}
 		for _, source := range d.State.Nodes[1:3] {
-			if source.State = wire.NodeState_NODE_STATE_DRAINING; isRepair {
+			if source.State = wire.NodeState_NODE_STATE_DRAINING; test.isRepair {
 				d.StopNode(source, false)
 			}
 			d.runWithDisks(5 * time.Minute)
@@ -178,7 +181,7 @@ func TestMarginNeverTakesTheLastCopyOutsideAZone(t *testing.T) {
 				zones[voter.Node.Zone] = !voter.Node.isDraining()
 			}
 			if len(zones) < 2 || slices.Contains(slices.Collect(maps.Values(zones)), false) {
-				t.Errorf("isRepair=%t: shard_id=%d has zones=%v, expected active voters in at least two", isRepair, shard.Descriptor.ShardId, zones)
+				t.Errorf("%+v: shard_id=%d has zones=%v, expected active voters in at least two", test, shard.Descriptor.ShardId, zones)
 			}
 		}
 	}

@@ -60,7 +60,7 @@ func TestLaggingReplicaMovesToNoDiskThatItWouldFill(t *testing.T) {
 	const shardSizeBytes = testReserveBytes / 2
 	m := newModelCluster(t, 1, 3, 3, 1, Policy{})
 	source, target, shard := m.State.Nodes[2], m.JoinNode(clustermodel.NewNode(5, 3)), m.Shards[1]
-	m.setFreeBytes(target, testReserveBytes+shardSizeBytes-1).DiskGrowthBytes = new(uint64)
+	m.setFreeBytes(target, testReserveBytes+shardSizeBytes-1)
 	m.setFreeBytes(source, testReserveBytes*2/5)
 	shard.Usage, shard.LeaderNodeID = &wire.ShardUsage{SizeBytes: shardSizeBytes}, m.State.Nodes[0].Id
 	shard.ReplicaByNodeID[source.Id].CaughtUpAt = m.Now.Add(time.Hour)
@@ -76,7 +76,7 @@ func newClusterWithSmallSpare(t *testing.T) (m *modelCluster, source, smallSpare
 	const shardSizeBytes = testReserveBytes / 2
 	m = newModelCluster(t, 1, 3, 3, 1, Policy{})
 	source, smallSpare, shard = m.State.Nodes[2], m.JoinNode(clustermodel.NewNode(5, 3)), m.Shards[1]
-	m.setFreeBytes(smallSpare, testReserveBytes+shardSizeBytes-1).DiskGrowthBytes = new(uint64)
+	m.setFreeBytes(smallSpare, testReserveBytes+shardSizeBytes-1)
 	m.setFreeBytes(m.JoinNode(clustermodel.NewNode(3, 3)), 100*testReserveBytes)
 	shard.Usage, shard.LeaderNodeID = &wire.ShardUsage{SizeBytes: shardSizeBytes}, m.State.Nodes[0].Id
 	return m, source, smallSpare, shard

@@ -56,12 +56,8 @@ func (n *NodeView) hasKnownSpace() bool {
 }
 
 // wouldOverflow reports whether the node is known to be full once it has addedBytes more and its projected growth.
-// For an earlier release, which reports none, that is half of the reserve.
 func (n *nodePlan) wouldOverflow(addedBytes uint64) bool {
-	if n.Report == nil || n.Report.DiskGrowthBytes == nil {
-		return n.lacksMargin(addedBytes)
-	}
-	return n.hasKnownSpace() && n.Report.DiskFreeBytes < n.Report.DiskReserveBytes+*n.Report.DiskGrowthBytes+addedBytes
+	return n.hasKnownSpace() && n.Report.DiskFreeBytes < n.Report.DiskReserveBytes+n.Report.GetDiskGrowthBytes()+addedBytes
 }
 
 // lacksMargin reports whether the node is known to keep less than 1.5 reserves once it has addedBytes more.
