@@ -21,6 +21,7 @@ squares of each node's replica count and weight (size plus sustained writes).
   The planner adds the transfers, since only it knows the queued ones.
 - **A node of beb1449a reports no growth,** so half a reserve is assumed, in a term below the single zone. That assumption first counted as an
   overflow. A drain or repair beside such spares then put all three voters of every shard into one zone, although the shards fitted.
+  Letting every such move start took a disk into its growth in 10 of 600 seeds. So a repair and a stalled voter use the spare, and a drain waits for its upgrade.
 - **Unequal disks get equal shares until they reach 75%.** Shares in proportion to capacity were rejected by reasoning: a disk ten times as large
   would take ten times the writes while every disk is nearly empty. The cost is a second move for the replicas that a small disk later gives up.
 - **A lasting cut link outranks the third zone.** The shard then survives any one node, but two of its voters can be lost with one zone until the

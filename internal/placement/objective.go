@@ -25,7 +25,7 @@ const (
 	drainingVoters
 	// singleZone is 1 if no voter survives the loss of one zone.
 	singleZone
-	// targetMayOverflow is 1 if the target lacks the margin and runs an earlier release, which does not report its growth.
+	// targetMayOverflow is 1 if the target lacks the margin and runs an earlier release, which does not report its growth; see awaitsMargin.
 	targetMayOverflow
 	// lastingCutLinks stop the shard once the third voter fails.
 	lastingCutLinks
@@ -116,6 +116,12 @@ func (p *planner) scoreMove(shard *shardPlan, source, target *nodePlan, isStarte
 	m.score[targetIsNoSuccessor] = toInt(shard.successor != nil && target != shard.successor)
 	m.score[targetIsCrowded] = toInt(target.exceedsShare(target.voterBytes+shard.dataBytes, maxBalancedDiskPercent))
 	return m
+}
+
+// awaitsMargin reports whether m must wait for a target that may overflow. Only a shard that lacks a working voter takes that risk.
+// Any other is safer where it is, than on a full disk or in a single zone.
+func (m *move) awaitsMargin() bool {
+	return m.score[targetMayOverflow] != 0 && m.source != nil && m.source != m.shard.stalledVoter
 }
 
 // getMaxDiskPercent is lower for a started move, so that a small change of a size does not cancel it.

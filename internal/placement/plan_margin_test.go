@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -175,6 +176,9 @@ func TestMarginNeverTakesTheLastCopyOutsideAZone(t *testing.T) {
 			}
 			d.runWithDisks(5 * time.Minute)
 		}
+		if !test.isRepair && !test.reportsGrowth {
+			d.requireDrainAwaitsUpgrade(d.State.Nodes[5:])
+		}
 		for _, shard := range d.buildView().Shards {
 			zones := map[string]bool{}
 			for _, voter := range shard.Voters {
@@ -185,6 +189,23 @@ func TestMarginNeverTakesTheLastCopyOutsideAZone(t *testing.T) {
 			}
 		}
 	}
+}
+
+// requireDrainAwaitsUpgrade expects two zones for every shard and a cause in the status. It then upgrades spares.
+func (d *diskModel) requireDrainAwaitsUpgrade(spares []*wire.Node) {
+	d.T.Helper()
+	for _, shard := range d.buildView().Shards {
+		if !slices.ContainsFunc(shard.Voters, func(voter *ReplicaView) bool { return voter.Node.Zone != shard.Voters[0].Node.Zone }) {
+			d.T.Errorf("shard={%v} has all voters in one zone", shard.Descriptor)
+		}
+	}
+	if causes := fmt.Sprint(d.describeBlockedDrains()); !strings.Contains(causes, "upgrade this node") {
+		d.T.Errorf("causes=%s, expected the advice to upgrade a spare", causes)
+	}
+	for _, spare := range spares {
+		d.reportGrowth(spare, testReserveBytes/4)
+	}
+	d.runWithDisks(5 * time.Minute)
 }
 
 func TestUnflushedShardMovesOnce(t *testing.T) {

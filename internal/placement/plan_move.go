@@ -168,7 +168,7 @@ func (p *planner) startMoves() {
 // transfers to the target may leave too little space, and while the target still has a removed replica of the shard.
 func (p *planner) startMove(m *move) bool {
 	shard, target, sender := m.shard, m.target, p.getNode(m.shard.Leader)
-	if m.score[targetIsAbsent] != 0 || !shard.mustMoveFrom(m.source) && !shard.areOtherVotersCaughtUp(nil) ||
+	if m.score[targetIsAbsent] != 0 || m.awaitsMargin() || !shard.mustMoveFrom(m.source) && !shard.areOtherVotersCaughtUp(nil) ||
 		m.source != nil && sender.silences[target] > 0 {
 		return false
 	}

@@ -76,7 +76,7 @@ func newClusterWithSmallSpare(t *testing.T) (m *modelCluster, source, smallSpare
 	const shardSizeBytes = testReserveBytes / 2
 	m = newModelCluster(t, 1, 3, 3, 1, Policy{})
 	source, smallSpare, shard = m.State.Nodes[2], m.JoinNode(clustermodel.NewNode(5, 3)), m.Shards[1]
-	m.setFreeBytes(smallSpare, testReserveBytes+shardSizeBytes-1)
+	m.setFreeBytes(smallSpare, testReserveBytes+shardSizeBytes-1).DiskGrowthBytes = new(uint64)
 	m.setFreeBytes(m.JoinNode(clustermodel.NewNode(3, 3)), 100*testReserveBytes)
 	shard.Usage, shard.LeaderNodeID = &wire.ShardUsage{SizeBytes: shardSizeBytes}, m.State.Nodes[0].Id
 	return m, source, smallSpare, shard

@@ -46,11 +46,16 @@ func (p *planner) diagnoseTarget(drain pendingDrain, target *nodePlan) string {
 	return ""
 }
 
-// describeBlockedDrains returns a wire.NodeStatus.ExclusionCause, by node ID, for the targets of each drain that can use none of them.
+// describeBlockedDrains returns a wire.NodeStatus.ExclusionCause, by node ID, for the targets of each drain that can use none of them,
+// and for the target whose margin a drain awaits.
 func (p *planner) describeBlockedDrains(drains []pendingDrain) map[uint64]string {
 	causes := map[uint64]string{}
 	for _, drain := range slices.Backward(drains) {
 		if slices.ContainsFunc(drain.targets, func(target *nodePlan) bool { return p.diagnoseTarget(drain, target) == "" }) {
+			if m := p.findBestMove(drain.shard, []*nodePlan{drain.source}); m != nil && m.awaitsMargin() {
+				causes[m.target.Id] = fmt.Sprintf("shard %d cannot move there from %s, because it may fill the disk; "+
+					"upgrade this node, free some space or add a node", drain.shard.Descriptor.ShardId, drain.source.Name)
+			}
 			continue
 		}
 		for _, target := range drain.targets {
