@@ -1,15 +1,17 @@
 package httpapi
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/monotonic"
 	"github.com/kiwave/kvgate/internal/quota"
 )
 
 // Shedding controls the requests that are served. It cannot control the overhead of a client that ignores it: its
-// connections and its refusals. That work takes turns in a fair queue. HTTP/1 carries one
-// request at a time, so a response that waits also keeps the server from reading its connection.
+// connections and its refusals. That work takes turns in a fair queue. HTTP/1 carries one request at a time,
+// so a response that waits also keeps the server from reading its connection.
 
 // The costs are in microseconds of CPU time. journal/fair-queue.md has their measurement and the tuning.
 const (
@@ -35,17 +37,25 @@ const (
 // unknownTenant is charged for each new connection, and refunded once that has been served.
 type unknownTenant struct{}
 
-// delayMeter is a moving average of the requests' wait for the CPU. Concurrent updates may lose a sample.
-type delayMeter struct{ meanNanos atomic.Int64 }
+// delayMeter is a moving average of the requests' wait for the CPU. It fades without samples, because connections
+// that send no request would otherwise keep the rate of an earlier stall. Concurrent updates may lose a sample.
+type delayMeter struct{ meanNanos, sampledAtNanos atomic.Int64 }
 
-func (m *delayMeter) addSample(delay time.Duration) {
-	m.meanNanos.Add((int64(min(max(delay, 0), maxDelaySample)) - m.meanNanos.Load()) / delaySampleCount)
+func (m *delayMeter) addSample(now time.Time, delay time.Duration) {
+	mean := m.getMean(now)
+	m.meanNanos.Store(int64(mean + (min(max(delay, 0), maxDelaySample)-mean)/delaySampleCount))
+	m.sampledAtNanos.Store(monotonic.ConvertToNanos(now))
+}
+
+func (m *delayMeter) getMean(now time.Time) time.Duration {
+	ageNanos := max(monotonic.ConvertToNanos(now)-m.sampledAtNanos.Load(), 0)
+	return time.Duration(float64(m.meanNanos.Load()) * math.Exp(-float64(ageNanos)/float64(quota.RetryAfter)))
 }
 
 // computeOverheadRate also uses the delay of the gateway's other requests. A request on a connection that has
 // waited to be accepted shows too short a delay.
 func (s *Server) computeOverheadRate(now time.Time) float64 {
-	delay := time.Duration(s.cpuDelay.meanNanos.Load())
+	delay := s.cpuDelay.getMean(now)
 	if fleet := s.options.Fleet; fleet != nil {
 		delay = max(delay, min(fleet.GetQueueDelay(now), maxDelaySample))
 	}
@@ -99,9 +109,8 @@ func (e *exchange) waitToRefuse() {
 	s := e.server
 	isTurn, hasWaited := s.overhead.Wait(s.draining, quota.Work{Tenant: e.tenant, Cost: cost, MaxWait: maxWait})
 	// A client whose refusal gets no turn times out and reconnects, so only fewer accepts can slow it further.
-	// The bound keeps that debt from outlasting the flood.
-	if !isTurn && s.overhead.PredictWait(time.Now(), unknownTenant{}, true) < quota.MaxAcceptedWait {
-		s.overhead.Charge(time.Now(), unknownTenant{}, abandonedCost)
+	if !isTurn {
+		s.overhead.TryCharge(unknownTenant{}, abandonedCost)
 	}
 	if hasWaited {
 		// A waiting connection adds no concurrency, so the wait must not count toward its rebalancing.

@@ -97,15 +97,19 @@ func (s *Scheduler) tryStartLocked(tenant any, cost float64) bool {
 	return true
 }
 
-// Charge adds the cost of work that could not wait to the debt of tenant.
-func (s *Scheduler) Charge(now time.Time, tenant any, cost float64) {
+// TryCharge adds the cost of work that has had no turn to the debt of tenant, unless that already takes MaxAcceptedWait to repay.
+func (s *Scheduler) TryCharge(tenant any, cost float64) bool {
 	if s == nil {
-		return
+		return true
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.advanceLocked(now)
+	s.advanceLocked(time.Now())
+	if s.predictWaitLocked(tenant, true) >= MaxAcceptedWait {
+		return false
+	}
 	s.queue.Charge(tenant, cost)
+	return true
 }
 
 // Refund is fairqueue.Queue.Refund.
@@ -133,12 +137,12 @@ func (s *Scheduler) predictWaitLocked(tenant any, isInProgress bool) time.Durati
 	return time.Duration(s.queue.PredictCost(tenant, isInProgress) / s.slowestRate * float64(time.Second))
 }
 
-// Enqueue adds work for which TryStart has failed. It calls resume once, on another goroutine, and resume must
-// not block. isTurn is false if work.MaxWait has passed; the work then has no slot and has not been charged.
-func (s *Scheduler) Enqueue(work Work, resume func(isTurn bool)) {
+// Enqueue adds work for which TryStart has failed, and calls resume once, on another goroutine. resume must not block. After
+// work.MaxWait the work starts out of turn rather than being refused late, unless its tenant's debt exceeds MaxAcceptedWait.
+func (s *Scheduler) Enqueue(work Work, resume func(mayStart bool)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.enqueueLocked(work, resume)
+	s.enqueueLocked(work, func(isTurn bool) { resume(isTurn || s.TryCharge(work.Tenant, work.Cost)) })
 }
 
 func (s *Scheduler) enqueueLocked(work Work, resume func(isTurn bool)) (expiry *time.Timer) {
@@ -157,8 +161,7 @@ func (s *Scheduler) enqueueLocked(work Work, resume func(isTurn bool)) (expiry *
 	return expiry
 }
 
-// Wait is TryStart and, if that fails, Enqueue. It returns the argument of resume, and whether the work had to wait.
-// The end of ctx has the effect of work.MaxWait.
+// Wait blocks until the turn of work. It gives up, without a charge or a slot, after work.MaxWait or at the end of ctx.
 func (s *Scheduler) Wait(ctx context.Context, work Work) (isTurn, hasWaited bool) {
 	if s == nil {
 		return true, false
