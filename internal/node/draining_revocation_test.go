@@ -6,7 +6,7 @@ import (
 	"crypto/tls"
 	"path/filepath"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -140,10 +140,15 @@ func TestStorageRefusesRevokedTokenOfDismissedGateway(t *testing.T) {
 		secret, token := security.NewToken("chat", []string{"default"}, time.Now().Add(time.Hour))
 		c.commitToken(token)
 		credentials := c.loadCredentials(security.RoleGateway)
-		var once sync.Once
+		// The first state can come from a seed that lacks the token, so the policy follows every state until the revocation.
+		var isPolicyFrozen atomic.Bool
 		dismissed, err := gateway.New(gateway.Config{
 			Seeds: seeds, Network: credentials.SecureNetwork(c.network.Host("dismissed")),
-			OnConfig: func(config *wire.ClusterConfig) { once.Do(func() { credentials.SetPolicy(config) }) },
+			OnConfig: func(config *wire.ClusterConfig) {
+				if !isPolicyFrozen.Load() {
+					credentials.SetPolicy(config)
+				}
+			},
 		})
 		c.requireNoError(err)
 		defer dismissed.Close()
@@ -167,6 +172,7 @@ func TestStorageRefusesRevokedTokenOfDismissedGateway(t *testing.T) {
 			}
 		}
 		requireCodes(wire.CodeOK)
+		isPolicyFrozen.Store(true)
 		token.Revoked = true
 		c.commitToken(token)
 		requireCodes(wire.CodeUnavailable)
