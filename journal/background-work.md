@@ -54,6 +54,15 @@ On `chat` the reads drained the leaders' buffers anyway, so early drains mostly 
 Those nodes had one CPU each. With 10 each, the budget covered all of saturated `flat`: 365 writes per drain against 3,100, 11.4 against 10.6 µs per call, and 1.51 and 1.50 against
 1.54 and 1.61 million calls/s (10 s runs, with 3 to 8 s of steal time). So the budget counts at most two CPUs. Followers were also queued at 128 KiB, before their tick; now a shard that is so busy keeps its large batches.
 
+With both changes, five pairs of saturated 10 s runs had the new code first and the earlier behavior second. The figures are million calls/s.
+
+| Workload | New | Earlier | Steal time of the pair, s |
+| --- | --- | --- | --- |
+| `flat` | 1.36, 1.60, 1.60 | 1.54, 1.54, 1.28 | 13, 7, 31 |
+| `chat` | 1.07, 1.08 | 1.14, 1.18 | 26, 42 |
+
+Drains had the same size in both. `chat` was 7 to 8% slower in both pairs, which is within the noise of the `flat` pairs, so **a loss on saturated `chat` is not excluded**. On 4 vCPUs it was not slower.
+
 ## Against the release
 
 Alternating runs of 30 s at 920 actions/s, with 0.3 to 0.7 s of steal time each. The newer build also has the other changes since beb1449a, and the probes. The figures are p50 / p99 in ms.
@@ -74,6 +83,19 @@ and the worst window rose from 48 to 54 ms. It was not kept.
 Removing every collection would lower p99 by 5 to 13%, as the table shows.
 
 A second series had four runs of 96 s with 385 to 930 s of steal time, and is discarded. It compared slices of 0.08, 0.25 and 1 ms, so `SliceTime` has no measured optimum.
+
+## Seven minutes
+
+One run of 420 s at 920 actions/s had 9.8 s of steal time. **It misses the target**: 21 of 207 windows of 2 s had a p99 above 1.5 times the median of 36 ms, and over 1% of the actions failed in two of them.
+The ten worst windows all came after 300 s.
+
+- The five worst were around stalls of the disk, which the three nodes share: log syncs took 40 to 260 ms on all of them at once. Four of those overlapped or followed slow syncs or deletions of tables, which took up to 196 ms.
+  Whether those caused the stalls, or only suffered them, is unknown. Pacing the deletions and the write-back of tables is the next thing to try, with a disk for each node as the control.
+- Four of the next five overlapped a storage node's collection.
+- A node was 86% busy. Slices of applying took 0.29 ms at the median and 1.1 ms at p99, and drains 0.31 and 1.3 ms. A read waited 0.18 and 1.7 ms for a drain.
+- A follower still applied everything at once 2.4 times a second, for 0.7 ms at the median and 14 ms at p99. A task, such as that of a hedged read, also does that.
+
+The one-time sweeps that add row checksums and delete dropped namespaces do not use slices.
 
 ## After a failover
 
@@ -112,6 +134,7 @@ A C program appended 6,000 bytes and synced, 2,000 times per variant, in alterna
 | The same, with `O_DIRECT` and `O_DSYNC` | 231, 229 | 201, 197 | 683, 455 | 57, 54 |
 
 Preallocating whole segments was not built. It would save 20 to 50 µs per sync, or about 0.1 ms per action, and only until the log first reaches 1 GiB. From then on every segment is a recycled one, which is the same thing.
+In the [long run](#seven-minutes), a sync took 310 µs at the median and 1.4 ms at p99 with inline zero fill, and 303 µs and 1.6 ms in recycled segments.
 
 ## Design
 
