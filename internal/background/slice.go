@@ -8,6 +8,8 @@
 //   - Work that falls behind is not this package's concern: its owner then runs it without yielding.
 package background
 
+import "github.com/kiwave/kvgate/internal/tailprobe"
+
 import "time"
 
 const (
@@ -39,8 +41,10 @@ func (s *Slice) YieldIfUsedUp() {
 		yieldedAt := s.startedAt
 		yieldCPU()
 		s.startedAt = time.Now()
-		if s.startedAt.Sub(yieldedAt) < minSwitchTime || s.startedAt.After(deadline) {
+		if tailprobe.OneYield.Load() || s.startedAt.Sub(yieldedAt) < minSwitchTime || s.startedAt.After(deadline) {
 			return
 		}
 	}
 }
+
+func YieldOnce() { yieldCPU() }

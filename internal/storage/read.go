@@ -1,8 +1,11 @@
 package storage
 
+import "github.com/kiwave/kvgate/internal/tailprobe"
+
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/batchorder"
 	"github.com/kiwave/kvgate/internal/kv"
@@ -126,7 +129,12 @@ func (s *readSet) startRead() {
 	if pending, err := e.node.store.StartRead(e.call.Arena, e.request.NamespaceId, s.calls, e.request.ResponseBudget()); pending == nil {
 		s.completeRead(err)
 	} else {
-		e.runOnWorker(func() { s.completeRead(pending.Finish()) })
+		e.runOnWorker(func() {
+			startedAt := time.Now()
+			err := pending.Finish()
+			tailprobe.Record("miss", startedAt, 0)
+			s.completeRead(err)
+		})
 	}
 }
 

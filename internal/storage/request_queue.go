@@ -1,5 +1,7 @@
 package storage
 
+import "github.com/kiwave/kvgate/internal/tailprobe"
+
 import (
 	"time"
 
@@ -41,7 +43,7 @@ func (e *execution) start() {
 
 // runOnWorker runs the part of a started request that may wait for the disk. It is called at most once.
 func (e *execution) runOnWorker(work func()) {
-	if e.isOnWorker {
+	if e.isOnWorker || tailprobe.InlineMiss.Load() {
 		work()
 		return
 	}

@@ -1,5 +1,7 @@
 package replica
 
+import "github.com/kiwave/kvgate/internal/tailprobe"
+
 import (
 	"cmp"
 	"slices"
@@ -126,7 +128,7 @@ func (r *Replica) proposeQueued() {
 
 // proposeWhole proposes the writes that need no fragments.
 func (r *Replica) proposeWhole(current *Leadership) {
-	for len(r.proposals.queued) > 0 && len(r.proposals.inFlight) < maxInFlightProposals && r.canPropose() {
+	for len(r.proposals.queued) > 0 && (len(r.proposals.inFlight) < maxInFlightProposals || tailprobe.FourProposals.Load() && len(r.proposals.inFlight) < 4) && r.canPropose() {
 		if next := r.dequeueProposal(current, &r.proposals.queued); len(next.writes) > 0 {
 			r.propose(current, next)
 		}

@@ -1,5 +1,7 @@
 package eventloop
 
+import "github.com/kiwave/kvgate/internal/tailprobe"
+
 import (
 	"runtime"
 	"time"
@@ -58,7 +60,7 @@ func (l *loop) findReadyConnections() bool {
 		l.scheduledAt = time.Now()
 	}
 	l.collectEvents(false)
-	for yieldCount := 0; len(l.ready) == 0 && yieldCount < maxYieldCount && l.poller.yielder.tryYield(); yieldCount++ {
+	for yieldCount := 0; len(l.ready) == 0 && yieldCount < maxYieldCount && !(tailprobe.NoLoopYield.Load() && tailprobe.IsStorage()) && l.poller.yielder.tryYield(); yieldCount++ {
 		l.collectEvents(false)
 	}
 	for len(l.ready) == 0 {
