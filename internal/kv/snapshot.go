@@ -10,6 +10,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kiwave/kvgate/internal/background"
 	"github.com/kiwave/kvgate/internal/kv/engine"
 	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -77,11 +78,13 @@ func (s *Snapshot) Checksum(ctx context.Context) (uint64, error) {
 	if err := addStateToChecksum(digest, s.state); err != nil {
 		return 0, err
 	}
+	var slice background.Slice
 	for position := (snapshotPosition{}); !position.isStarted || len(position.segments) > 0; {
 		if err := ctx.Err(); err != nil {
 			return 0, err
 		}
 		err := s.visitEntries(&position, checksumStepBytes, func(key, value []byte) error {
+			slice.YieldIfUsedUp()
 			return addEntryToChecksum(digest, key, value)
 		})
 		if err != nil {
@@ -104,12 +107,17 @@ func addEntryToChecksum(digest *xxhash.Digest, key, value []byte) error {
 	case key[0] == tableRows:
 		value = layout.TrimChecksum(value)
 	default:
-		stored, err := decodeRecord(value)
+		stored, err := decodeRecord(key, value)
 		if err != nil {
 			return engine.MarkCorruption(fmt.Errorf("key=%x: %w", key, err))
 		}
 		// The wording of a failure may differ between the releases of a rolling upgrade.
-		if code := stored.result.GetCode(); code != wire.CodeOK {
+		if code := stored.result.GetCode(); code != wire.CodeOK && (segment{table: key[0]}).isKeyed() {
+			stored.result = &wire.Result{Code: code}
+			if value, err = stored.appendKeyedEncoding(nil, key); err != nil {
+				return err
+			}
+		} else if code != wire.CodeOK {
 			addIntegers(digest, uint64(code))
 			value = value[:recordHeaderBytes]
 		}

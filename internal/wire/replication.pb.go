@@ -121,7 +121,7 @@ type ShardState struct {
 	IsCorrupt bool `protobuf:"varint,50,opt,name=is_corrupt,json=isCorrupt,proto3" json:"is_corrupt,omitempty"`
 	// Present while a forced reconfiguration has applied part of the log. The node finishes it before it starts.
 	PendingReconfiguration *ForceReconfiguration `protobuf:"bytes,51,opt,name=pending_reconfiguration,json=pendingReconfiguration,proto3" json:"pending_reconfiguration,omitempty"`
-	// From entry version 5 on: the last hour that can have records of earlier versions, and at least that of the switch.
+	// From entry version 5 on: the last hour that can have records or results of earlier versions.
 	LastLegacyRecordHour uint32 `protobuf:"varint,120,opt,name=last_legacy_record_hour,json=lastLegacyRecordHour,proto3" json:"last_legacy_record_hour,omitempty"`
 	// From entry version 5 on: the least key of a row that may lack a checksum, or empty if none does. Each replica
 	// advances it on its own, and a snapshot carries it with the rows.
