@@ -29,6 +29,11 @@ type Slice struct {
 
 // IsUsedUp reports whether the work must yield. That is true of the zero value.
 func (s *Slice) IsUsedUp() bool {
+	if tailprobe.Slice80.Load() {
+		return s != nil && time.Since(s.startedAt) >= 80*time.Microsecond
+	} else if tailprobe.Slice1000.Load() {
+		return s != nil && time.Since(s.startedAt) >= time.Millisecond
+	}
 	return s != nil && time.Since(s.startedAt) >= SliceTime
 }
 

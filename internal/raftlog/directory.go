@@ -1,5 +1,7 @@
 package raftlog
 
+import "github.com/kiwave/kvgate/internal/tailprobe"
+
 import (
 	"errors"
 	"fmt"
@@ -9,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -91,6 +94,7 @@ func (d *segmentDirectory) renameFile(oldPath, newPath string) error {
 }
 
 func (d *segmentDirectory) removeFile(sequence uint32, suffix string) error {
+	defer tailprobe.RecordSlow("logremove", time.Now())
 	if err := d.fs.Remove(d.makePath(sequence, suffix)); err != nil {
 		return err
 	}

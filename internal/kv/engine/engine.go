@@ -9,6 +9,8 @@
 //   - The database is used only between Acquire and Release, because Pebble panics on use after Close.
 package engine
 
+import "github.com/kiwave/kvgate/internal/tailprobe"
+
 import (
 	"context"
 	"errors"
@@ -164,6 +166,7 @@ func (e *Engine) monitorTree(scheduler *compactionScheduler) {
 }
 
 func (e *Engine) sampleTree() {
+	defer tailprobe.RecordSlow("sample", time.Now())
 	if err := e.pressure.takeSample(e.db); err != nil {
 		e.health.handleBackgroundError(err)
 	}
