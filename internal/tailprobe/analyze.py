@@ -16,6 +16,7 @@ for directory in sys.argv[3:]:
                 phases[start // phase_us] = set(filter(None, kind[6:].split(',')))
                 if previous is not None and '/storage' in path: cpu[start // phase_us - 1] += value - previous
                 previous = value
+            elif kind.startswith('pace:'): pass
             elif kind in ('action', 'failed'): actions.append((start, duration if kind == 'action' else 2e6))
             elif kind == 'gc':
                 if '/storage' in path: collections.append(start)
