@@ -51,7 +51,7 @@ func (c *Client) executeIndependent(named *action, operations []*wire.Operation,
 	var waiter sync.WaitGroup
 	states := make([]operationState, len(operations))
 	sendable := make([]*operationState, 0, len(operations))
-	key, payloadBytes := laneKey{namespace: c.namespace, adapterTimeout: timeout}, 0
+	key, payloadBytes := laneKey{namespace: c.namespace, adapterTimeout: timeout, hasIntents: decision.HasIntents}, 0
 	// A storage node reads one page of key listings per request, and the other calls of that request wait for it.
 	hasListing := false
 	for index, operation := range operations {
@@ -85,7 +85,7 @@ func (c *Client) executeIndependent(named *action, operations []*wire.Operation,
 // FindShedding returns what the gateways would apply to a new action on partitionKey. It serves kvgate's own
 // protocol adapters, which decide before ExecuteIndependent merges their calls.
 func (c *Client) FindShedding(now time.Time, partitionKey []byte) admission.Shedding {
-	flow := admission.Flow{Tenant: admission.HashTenant(c.core.config.Tenant), Partition: wire.PartitionHash(partitionKey)}
+	flow := admission.Flow{Tenant: admission.HashTenant(c.core.config.Tenant), Partition: wire.HashKey(partitionKey)}
 	return c.core.fleet.shedLevels.Lookup(now, &admission.RequestInfo{Flow: flow})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -62,7 +63,7 @@ func (r *restoration) prepareEntries(entries *wire.BackupEntries, namespaceIDs m
 	deleteEntries(entries, func(stored entry) bool { return namespaceIDs[getNamespaceID(stored)] == 0 })
 	prepared := make([]routedEntry, 0, len(entries.Rows)+len(entries.Records))
 	for _, row := range entries.Rows {
-		hash := wire.PartitionHash(row.PartitionKey)
+		hash := row.RoutingHash()
 		row.NamespaceId = namespaceIDs[getNamespaceID(row)] | row.NamespaceId&wire.ListNamespaceBit
 		prepared = append(prepared, routedEntry{hash, hash, row})
 	}
@@ -223,5 +224,13 @@ func (c *Cluster) sendRestoreStep(
 	if response.Failure == nil && len(response.Results) != 1 {
 		return nil, fmt.Errorf("address=%s returned %d results, expected 1", address, len(response.Results))
 	}
-	return response.ResultAt(0), nil
+	result := response.ResultAt(0)
+	if result.Code == wire.CodeOK {
+		// A node with foreground traffic asks for a pause after an applied step.
+		select {
+		case <-time.After(result.RetryAfter()):
+		case <-ctx.Done():
+		}
+	}
+	return result, nil
 }

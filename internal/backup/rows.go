@@ -27,7 +27,11 @@ func (c *Cluster) VisitRows(ctx context.Context, names map[uint32]string, progre
 		return err
 	}
 	readable, _ := c.excludeAbandonedShards([]*wire.HashRange{newFullRange()})
+	namespaces := wire.NewNamespaceSet(slices.Collect(maps.Keys(names))...)
 	visit := func(ctx context.Context, source *snapshot) error {
+		if err := source.checkRestored(namespaces); err != nil {
+			return err
+		}
 		for id, name := range names {
 			if source.State.Namespaces.GetDropped().Contains(id) {
 				return fmt.Errorf("%w: namespace=%q was dropped after the start of the command", ErrConflict, name)
@@ -37,7 +41,6 @@ func (c *Cluster) VisitRows(ctx context.Context, names map[uint32]string, progre
 		defer sink.Close()
 		return source.copyRows(ctx, sink, progress)
 	}
-	namespaces := wire.NewNamespaceSet(slices.Collect(maps.Keys(names))...)
 	return c.traverseRanges(ctx, readable, traversal{targetBytes: partBytes, rowsOnly: true, namespaces: namespaces, visit: visit})
 }
 
@@ -77,8 +80,8 @@ func findLastPartition(rows []*wire.BackupRow) (start int, hash uint64) {
 	if len(rows) == 0 {
 		return 0, 0
 	}
-	start, hash = len(rows)-1, wire.PartitionHash(rows[len(rows)-1].PartitionKey)
-	for start > 0 && wire.PartitionHash(rows[start-1].PartitionKey) == hash {
+	start, hash = len(rows)-1, rows[len(rows)-1].RoutingHash()
+	for start > 0 && rows[start-1].RoutingHash() == hash {
 		start--
 	}
 	return start, hash

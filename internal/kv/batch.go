@@ -38,12 +38,16 @@ type Batch struct {
 	childStates []*wire.ShardState
 	// redisWorkBytes is the cost of the last Redis program.
 	redisWorkBytes int
+	// isTrial is set while a prepared Redis program runs without effect.
+	isTrial bool
 	// discard is nil unless the batch discards an unfinished restore.
 	discard *discard
 	// convertedRange is nil unless the batch ends the conversion of legacy records. It covers the children of later splits.
 	convertedRange *wire.HashRange
 	// compactedPrefixes are those of deleted keys whose bytes must leave the disk soon.
 	compactedPrefixes [][]byte
+	// purgedHashes has the hashes of the partitions that the batch has purged.
+	purgedHashes map[uint64]bool
 	// changesCursor is set if the batch writes or deletes the cursor of an entry that is committed in parts.
 	changesCursor bool
 	// pointDeletionBytes counts toward maxPointDeletionBytes.
@@ -204,10 +208,11 @@ func (b *Batch) getRow(key []byte) (layout.Row, error) {
 	return stored, nil
 }
 
-func (b *Batch) applyRead(namespaceID uint32, operation *wire.Operation, budget *responseBudget) (*wire.Result, error) {
-	call := ReadCall{Shard: b.shard, Hash: operation.RoutingHash(), Operation: operation, TTLStartMs: b.ttlStartMs, Result: &wire.Result{}}
+func (b *Batch) applyRead(source namespace, operation *wire.Operation, budget *responseBudget) (*wire.Result, error) {
+	hash := operation.RoutingHash(source.shardKey)
+	call := ReadCall{Shard: b.shard, Hash: hash, Operation: operation, TTLStartMs: b.ttlStartMs, Result: &wire.Result{}}
 	b.view.arena.expectedValueCount = 0
-	return call.Result, b.view.executeRead(namespaceID, readStep{call: &call, state: b.state, cacheEpoch: cache.NoFill, batch: b}, budget)
+	return call.Result, b.view.executeRead(source.id, readStep{call: &call, state: b.state, cacheEpoch: cache.NoFill, batch: b}, budget)
 }
 
 // Commit makes the batch visible and then publishes its state. It is durable after the next
@@ -300,7 +305,8 @@ func (b *Batch) writePrefixDeletion(batch *pebble.Batch, prefix []byte) error {
 	end := layout.GetPrefixEnd(prefix)
 	// The deletion can include a hash's header, without which its expired fields would be live again.
 	deleted := scanRange{lower: prefix, upper: end, maxKeyCount: maxPointDeletions}
-	deleted.includesExpiredRows = b.shard.mayHaveHashHeaders(layout.GetNamespaceID(prefix))
+	// A purge also deletes expired rows, because a compaction drops only what has a tombstone.
+	deleted.includesExpiredRows = b.shard.mayHaveHashHeaders(layout.GetNamespaceID(prefix)) || b.purgedHashes[layout.GetPartitionHash(prefix)]
 	// Past the limit on bytes, only an empty range needs no range tombstone.
 	next, err := b.visitCommittedRows(deleted, func(key []byte, stored layout.Row) bool {
 		keys = append(keys, bytes.Clone(key))

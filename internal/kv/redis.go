@@ -28,12 +28,12 @@ func (v *view) getRedisState() *redisState {
 // applyBudgetedRedisWrite skips the write once the request has used up budget. A short command can
 // return or rewrite megabytes, so the size of a request does not bound its cost. The budget depends
 // only on the log and on logical content, and a skipped write leaves no record.
-func (b *Batch) applyBudgetedRedisWrite(namespaceID uint32, operation *wire.Operation) (*wire.Result, error) {
+func (b *Batch) applyBudgetedRedisWrite(source namespace, operation *wire.Operation) (*wire.Result, error) {
 	if b.progress.RedisBudgetBytes <= 0 {
 		return &wire.Result{Code: wire.CodeResponseFull}, nil
 	}
 	b.redisWorkBytes = 0
-	result, err := b.applyRedisWrite(namespaceID, operation)
+	result, err := b.applyRedisWrite(source, operation)
 	b.progress.RedisBudgetBytes -= int64(max(b.redisWorkBytes, len(result.GetValue())))
 	return result, err
 }
@@ -54,12 +54,12 @@ func (b *Batch) applyRedisProgram(target partition, operation *wire.Operation) (
 	return &wire.Result{Value: bytes.Clone(outcome.Replies)}, err
 }
 
-// runRedisWrite undoes the program if it fails or exceeds meter.
+// runRedisWrite undoes the program if it fails, exceeds meter or is a trial.
 func (b *Batch) runRedisWrite(target partition, operation *wire.Operation, meter *wire.WorkMeter, maxCommandCount int) (rediscmd.Outcome, error) {
 	state, saved := b.view.getRedisState(), b.startChanges()
 	state.rows = redisRows{view: &b.view, shard: b.shard, target: target, step: readStep{state: b.state, batch: b}, meter: meter, startVersion: saved.lastVersion}
 	outcome := state.machine.RunPrefix(operation, &state.rows, b.ttlStartMs, maxCommandCount)
-	if state.rows.err != nil || outcome.Failure != nil || meter.IsExceeded() {
+	if state.rows.err != nil || outcome.Failure != nil || meter.IsExceeded() || b.isTrial {
 		b.undoChanges(saved)
 		return outcome, state.rows.err
 	}

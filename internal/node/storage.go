@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admin"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/controller"
 	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/storage"
@@ -158,6 +159,7 @@ func (s *Storage) openInstance() error {
 		MaxConnections: maxConnections, ReservedConnections: maxConnections / 4,
 		ResponsePool: instance.node.Limiter().Responses, KeepsSlowPeers: true, Loops: nodeConfig.Loops, Logger: s.logger,
 	})
+	registerFrameMetrics(s.config.Registerer, instance.server)
 	s.current.Store(instance)
 	s.startServing(instance.server.Serve, listener)
 	return nil
@@ -248,7 +250,7 @@ func (s *Storage) fetchStatus(ctx context.Context) (*wire.ClusterStatus, error) 
 	if notReady != nil && s.Node() == nil {
 		return nil, notReady
 	}
-	status, err := controller.FetchStatus(ctx, s.statusPool, []string{s.config.Address})
+	status, err := adminclient.FetchStatus(ctx, s.statusPool, []string{s.config.Address})
 	if notReady != nil && (err != nil || status.UnderReplicatedShardCount == 0) {
 		return nil, errors.Join(notReady, err)
 	}

@@ -47,6 +47,19 @@ func (x *NamespaceSet) Covers(other *NamespaceSet) bool {
 	return other == nil || slices.Equal(x.GetBounds(), other.Bounds) || slices.Equal(x.Union(other).GetBounds(), x.GetBounds())
 }
 
+// Overlaps reports whether the sets have an ID in common. One of them then has the start of a run of the other.
+func (x *NamespaceSet) Overlaps(other *NamespaceSet) bool {
+	hasStartOf := func(set, runs *NamespaceSet) bool {
+		for run := range slices.Chunk(runs.GetBounds(), 2) {
+			if set.Contains(run[0]) {
+				return true
+			}
+		}
+		return false
+	}
+	return hasStartOf(x, other) || hasStartOf(other, x)
+}
+
 // CollectNamespaceIDs returns the IDs of namespaces.
 func CollectNamespaceIDs(namespaces []*Namespace) *NamespaceSet {
 	ids := make([]uint32, len(namespaces))
@@ -54,4 +67,14 @@ func CollectNamespaceIDs(namespaces []*Namespace) *NamespaceSet {
 		ids[index] = namespace.Id
 	}
 	return NewNamespaceSet(ids...)
+}
+
+// ToggleShardKeyBit returns the IDs that differ from the set's only in ShardKeyNamespaceBit. No namespace has one, because both
+// kinds of ID share a counter. Dropping them too keeps consecutive drops in one run, and covers the ID of a restore.
+func (x *NamespaceSet) ToggleShardKeyBit() *NamespaceSet {
+	bounds := slices.Clone(x.GetBounds())
+	for index := range bounds {
+		bounds[index] ^= ShardKeyNamespaceBit
+	}
+	return mergeRuns(bounds)
 }

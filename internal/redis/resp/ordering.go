@@ -35,8 +35,11 @@ func (s *session) runOrdering(arguments [][]byte) {
 
 // runOrderedStep executes some of the first calls, such that they take effect in order. calls[0] is
 // unfinished. A write cannot be undone, so it starts only after every earlier call on another
-// partition has finished, and no later one starts before it has.
+// partition has finished, and no later one starts before it has, unless they form a preparedBatch.
 func (p *pipeline) runOrderedStep(calls []call, emit func(*call) error) error {
+	if p.tryRunBatch(calls) {
+		return nil
+	}
 	readCount := countIndependentReads(calls)
 	if sharedCount := countCallsOnPartition(calls); sharedCount >= readCount {
 		p.runRound(calls, sharedCount)
@@ -124,7 +127,7 @@ func (p *pipeline) planReadGroups(calls []call) int {
 		if roundBytes += len(next.partitionKey) + len(next.commands); roundBytes >= maxRoundBytes && index > 0 {
 			return index
 		}
-		hash := wire.PartitionHash(next.partitionKey)
+		hash := wire.HashKey(next.partitionKey)
 		groupIndex, found := p.groupIndexes[hash]
 		if !found || !p.plannedReads[groupIndex].tryAdd(calls, index) {
 			if groupIndex = len(p.plannedReads); groupIndex == maxGroupCount {

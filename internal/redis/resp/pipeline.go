@@ -97,6 +97,7 @@ type pipeline struct {
 	// apply after a later command, so it is resolved before any command that must follow it.
 	unresolved *unresolvedSet
 	refusals   refusalView
+	window     batchWindow
 	heldBytes  int
 	heldCharge quota.Charge
 
@@ -233,7 +234,7 @@ func (p *pipeline) planGroups(calls []call) {
 		}
 		roundBytes += len(next.partitionKey) + len(next.commands)
 		if len(calls) > 1 {
-			hash := wire.PartitionHash(next.partitionKey)
+			hash := wire.HashKey(next.partitionKey)
 			if groupIndex, found := p.groupIndexes[hash]; found {
 				p.groups[groupIndex].tryAdd(calls, index)
 				continue
