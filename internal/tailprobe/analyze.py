@@ -41,7 +41,7 @@ units = defaultdict(list)
 for kind, start, duration, _ in events:
     if first < start < last: units[kind].append(duration)
 seconds = (last - first) / 1e6
-print('unit n/s p50/p99/max us:', '; '.join(f'{k} {len(v)/seconds/3:.3g} {quantile(v,.5)}/{quantile(v,.99)}/{v[-1]}' for k, v in sorted((k, sorted(v)) for k, v in units.items())))
+if os.environ.get('TAIL_UNITS'): print('unit n/s p50/p99/max us:', '; '.join(f'{k} {len(v)/seconds/3:.3g} {quantile(v,.5)}/{quantile(v,.99)}/{v[-1]}' for k, v in sorted((k, sorted(v)) for k, v in units.items())))
 def describe(values):
     values = sorted(values) or [0]
     return f'n={len(values)} {quantile(values,.5):.1f}/{quantile(values,.9):.1f}/{quantile(values,.99):.1f}/{quantile(values,.999):.1f}'
@@ -57,7 +57,7 @@ if not os.environ.get('TAIL_NO_EPISODES'):
         causes = defaultdict(int)
         for kind, s, d, node in events + gc_events:
             if d > 4000 and s < start + duration and s + d > start - 20000: causes[f'{kind}{node}'] = max(causes[f'{kind}{node}'], d // 1000)
-        print(f't={index * 2} p99={limit:.0f} span={(slow[-3][0] - slow[2][0]) // 1000} n={sum(start - 40000 < s < start + 10000 for s, _ in actions)}', *(f'{k}:{d}' for k, d in sorted(causes.items(), key=lambda c: -c[1])[:7]))
+        print(f't={index * 2} p99={limit:.0f} span={(slow[-1][0] - slow[0][0]) // 1000} n={sum(start - 40000 < s < start + 10000 for s, _ in actions)}', *(f'{k}:{d}' for k, d in sorted(causes.items(), key=lambda c: -c[1])[:7]))
 windows = sorted(quantile(sorted(v), .99) for v in list(windows.values())[:-1])
 print('2s p99 median/p90/worst %.1f/%.1f/%.1f over1.5x %d/%d' % (quantile(windows, .5), quantile(windows, .9), windows[-1], sum(w > 1.5 * quantile(windows, .5) for w in windows), len(windows)))
 print('all runs', describe([v for r in rows for v in r[1]]), 'cores/node %.2f' % (sum(math.exp(r[2][3]) for r in rows) / len(rows) / phase_us / 3), 'actions/s %.0f' % (sum(math.exp(r[2][4]) for r in rows) / len(rows) / phase_us * 1e6))
@@ -71,7 +71,7 @@ def invert(weights):
             if j != i: M[j] = [a - M[j][i] * b for a, b in zip(M[j], M[i])]
     return [m[size:] for m in M]
 columns = []
-for metric in range(4):
+for metric in range(5):
     medians = {d: quantile(sorted(r[2][metric] for r in rows if r[3] == d), .5) for d in {r[3] for r in rows}}
     y, weights = [r[2][metric] - medians[r[3]] for r in rows], [1.0] * len(rows)
     for _ in range(5):  # Huber weights.
@@ -89,5 +89,5 @@ def compare_pooled(name):
         for r in rows:
             if r[3] == d: sides[name in r[0]] += [v / scale for v in r[1]]
     return f'{100 * (quantile(sorted(sides[1]), .99) / quantile(sorted(sides[0]), .99) - 1):+.0f}'
-if names: print('% p50 p90 p99 cpu pooled99')
+if names: print('% p50 p90 p99 cpu count pooled99')
 for i, name in enumerate(names): print(name, *(c[i + 1] for c in columns), compare_pooled(name))

@@ -1,8 +1,9 @@
-"""Usage: timeline.py DIRECTORY STEP_SECONDS. Prints action latency beside the first storage node's pacing."""
+"""Usage: timeline.py DIRECTORY STEP_SECONDS FIRST_SECOND LAST_SECOND. Prints action latency beside the first storage node's pacing."""
 import glob, sys
 from collections import defaultdict
 step = int(sys.argv[2]) * 10**6
-rows = [l.split() for l in open(glob.glob(sys.argv[1] + '/generator-*')[0]) if l.startswith(('action', 'failed')) and l.endswith('\n')]
+first_second, last_second = map(int, sys.argv[3:5])
+rows = [l.split() for l in open(max(glob.glob(sys.argv[1] + '/generator-*'), key=lambda p: len(open(p).read()))) if l.startswith(('action', 'failed')) and l.endswith('\n')]
 first = min(int(r[1]) for r in rows)
 ok, failed, pace, misses = defaultdict(list), defaultdict(int), defaultdict(list), defaultdict(list)
 for r in rows:
@@ -15,4 +16,4 @@ for l in open(max(glob.glob(sys.argv[1] + '/storage-*'), key=lambda p: len(open(
 print('t ok/s fail p50 p99 maxratio limit sub depth debt rate mean paced unyielding miss/s missms/s')
 for i in sorted(ok):
     v, p, s = sorted(ok[i]), list(zip(*pace[i])), step // 10**6
-    if p: print(i * s, len(v) // s, failed[i], v[len(v) // 2], v[len(v) * 99 // 100], max(p[0]), *(round(sum(c) / len(c)) for c in p[1:]), len(misses[i]) // s, sum(misses[i]) // 1000 // s)
+    if p and first_second <= i * s <= last_second: print(i * s, len(v) // s, failed[i], v[len(v) // 2], v[len(v) * 99 // 100], max(p[0]), *(round(sum(c) / len(c)) for c in p[1:]), len(misses[i]) // s, sum(misses[i]) // 1000 // s)
