@@ -16,7 +16,10 @@ else
 fi
 case $index in
 1 | 3) run aligned layout Aligned=1 --duration 30s --seed $((index / 2 + 1)) ;;
-0) for workload in chat flat; do TAIL_NO_EPISODES=1 run $workload saturated oldapply=.5,olddrain=.5,oldpacing=.5 --workload $workload --duration 25s; done ;;
+0) for switches in a=0 oldapply=1,olddrain=1,oldpacing=1 a=0 oldapply=1,olddrain=1,oldpacing=1; do
+	rm -rf $root/tail-events/flat-0; run flat saturated $switches --workload flat --duration 10s | tail -1
+	echo $switches $(grep '^ *calls/s\|server CPU' $root/tail-events/flat-0/*/log) $(cat $root/tail-events/flat-0/*/storage* | awk '$1=="drain"{n++;w+=$4} END{print "writes/drain",w/n}')
+done ;;
 2) run failover failover a=0 --rate 1534 > /dev/null; python3 $probe/timeline.py $root/tail-events/failover-$index/* 1 8 20 ;;
 4) run overload overload a=0 --rate 1534 | tail -1; python3 $probe/timeline.py $root/tail-events/overload-$index/* 4 8 96 ;;
 esac
