@@ -109,7 +109,7 @@ func newFaultyFixture(t *testing.T, pathPart string, cause error, isFailing *ato
 		return nil
 	}))
 	store := openStore(t, Options{FS: faultyFS, OnFailure: func(err error) { failures <- err }})
-	return fixture{t: t, fs: fs, store: store, timeMs: startTimeMs}.withShard(1, 1, math.MaxUint64), failures
+	return fixture{t: t, fs: fs, store: store, timeMs: startTimeMs, namespace: testNamespace}.withShard(1, 1, math.MaxUint64), failures
 }
 
 func TestFailedSyncStopsStore(t *testing.T) {
@@ -271,7 +271,7 @@ func TestClosedStoreReturnsErrClosed(t *testing.T) {
 	f := newFixture(t)
 	requireNoError(t, f.store.Close())
 	_, applyErr := f.commitCommand(f.newCommand())
-	_, snapshotErr := f.shard.NewSnapshot().NextChunk(1)
+	_, snapshotErr := f.shard.NewSnapshot().NextChunk(nil, 1)
 	for _, err := range []error{applyErr, snapshotErr, f.store.Flush(), f.store.Read(nil, testNamespaceID, f.newCalls(newOperation(wire.OpGet, "user", "")), 1)} {
 		if !errors.Is(err, engine.ErrClosed) {
 			t.Errorf("error = %v, expected ErrClosed", err)
