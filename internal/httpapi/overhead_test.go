@@ -75,11 +75,12 @@ func sendGet(transport *http.Transport, request *http.Request) {
 	}
 }
 
-func requireDuration(t *testing.T, description string, minDuration, maxDuration time.Duration, run func()) {
+func requireMaxDuration(t *testing.T, description string, maxDuration time.Duration, run func()) {
 	t.Helper()
 	start := time.Now()
-	if run(); time.Since(start) < minDuration || time.Since(start) > maxDuration {
-		t.Errorf("%s took %s, expected %s to %s", description, time.Since(start), minDuration, maxDuration)
+	run()
+	if time.Since(start) > maxDuration {
+		t.Errorf("%s took %s, expected at most %s", description, time.Since(start), maxDuration)
 	}
 }
 
@@ -136,7 +137,7 @@ func TestRefusalsAreImmediateWhileTheCPUHasRoom(t *testing.T) {
 		var calls sync.WaitGroup
 		for range 1000 {
 			calls.Go(func() {
-				requireDuration(t, "a refusal", 0, 5*time.Millisecond, func() { sendGet(transport, newTenantGet("heavy")) })
+				requireMaxDuration(t, "a refusal", 5*time.Millisecond, func() { sendGet(transport, newTenantGet("heavy")) })
 			})
 			time.Sleep(time.Millisecond)
 		}
@@ -155,7 +156,7 @@ func TestSharedProxyServesItsOtherTenants(t *testing.T) {
 		startFlood(t, 16, func() func() { return func() { send("heavy") } })
 		for range 3 {
 			time.Sleep(300 * time.Millisecond)
-			requireDuration(t, "another tenant's call", 0, testHint/4, func() { send("light") })
+			requireMaxDuration(t, "another tenant's call", testHint/4, func() { send("light") })
 		}
 	})
 }
@@ -172,9 +173,115 @@ func TestFloodBeyondTheConnectionLimitLeavesOtherTenantsTheirConnections(t *test
 		})
 		for range 20 {
 			time.Sleep(50 * time.Millisecond)
-			requireDuration(t, "another tenant's call", 0, 10*time.Millisecond, func() {
+			requireMaxDuration(t, "another tenant's call", 10*time.Millisecond, func() {
 				requireBody(t, light.sendRequest(testGetLine, "", lightHeader), "7")
 			})
 		}
+	})
+}
+
+func TestIdleServerAcceptsAtOnceAfterAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Options{}, nil)
+		for range 4 * delaySampleCount {
+			f.server.cpuDelay.addSample(time.Now(), time.Second)
+		}
+		time.Sleep(time.Second)
+		requireMaxDuration(t, "a call behind 1,000 silent connections", 20*time.Millisecond, func() {
+			for range 1000 {
+				_ = f.dialServer().Close()
+			}
+			requireBody(t, f.sendRequest(testGetLine, "", lightHeader), "7")
+		})
+	})
+}
+
+// stampedListener gives its connections the receive time of a request that was sent at sentAt.
+type stampedListener struct {
+	net.Listener
+	sentAt time.Time
+}
+
+type stampedConn struct {
+	net.Conn
+	sentAt time.Time
+}
+
+func (l stampedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return stampedConn{conn, l.sentAt}, err
+}
+
+func (c stampedConn) ReceivedAt() time.Time { return c.sentAt }
+
+type executorFunc func(context.Context, *wire.Request) *wire.Response
+
+func (execute executorFunc) Execute(ctx context.Context, request *wire.Request) *wire.Response {
+	return execute(ctx, request)
+}
+
+func TestWaitToBeAcceptedIsNoQueueDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, sentAt := simnet.New(1), time.Now()
+		listener, err := network.Host("gateway").Listen(serverAddress)
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := NewServer(executorFunc(func(ctx context.Context, request *wire.Request) *wire.Response {
+			if wait, delay := time.Since(sentAt), time.Since(wire.GetReceivedAt(ctx)); wait == 0 || delay != 0 {
+				t.Errorf("queue delay=%s after a wait of %s, expected none after some wait", delay, wait)
+			}
+			return respondWith(&wire.Result{Value: []byte("7"), Version: 1})(request)
+		}), Options{})
+		defer server.Close()
+		server.overhead.TryCharge(unknownTenant{}, 10*burstCost)
+		go func() { _ = server.Serve(stampedListener{listener, sentAt}) }()
+		f := &fixture{t: t, host: network.Host("client")}
+		requireBody(t, f.sendRequest(testGetLine, ""), "7")
+	})
+}
+
+// busyFleet is a gateway whose requests wait long for the CPU until busyUntil.
+type busyFleet struct {
+	fakeFleet
+	busyUntil time.Time
+}
+
+func (f *busyFleet) GetQueueDelay(now time.Time) time.Duration {
+	return min(max(f.busyUntil.Sub(now), 0), maxDelaySample)
+}
+
+func TestTenfoldBurstOnABusyGatewayIsRefusedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var requestCount atomic.Int64
+		f := startFixture(t, Options{Fleet: &busyFleet{busyUntil: time.Now().Add(time.Hour)}}, func(request *wire.Request) *wire.Response {
+			if requestCount.Add(1)%10 == 1 {
+				return respondWith(&wire.Result{Version: 1})(request)
+			}
+			return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, testHint, "shed")}
+		})
+		transport := f.newTransport(0)
+		for range 4000 {
+			requireMaxDuration(t, "a call", 0, func() { sendGet(transport, newTenantGet("heavy")) })
+			time.Sleep(500 * time.Microsecond)
+		}
+	})
+}
+
+func TestNewConnectionsDoNotWaitAfterTheOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Second) })
+		overloadEnd := time.Now().Add(3 * time.Second)
+		f := startFixture(t, Options{Fleet: &busyFleet{busyUntil: overloadEnd}}, func(request *wire.Request) *wire.Response {
+			if time.Sleep(5 * time.Millisecond); time.Now().After(overloadEnd) {
+				return respondWith(&wire.Result{Version: 1})(request)
+			}
+			return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, testHint, "shed")}
+		})
+		transport := f.newTransport(0)
+		transport.DisableKeepAlives = true
+		startFlood(t, 200, func() func() { return func() { sendGet(transport, newTenantGet("heavy")) } })
+		time.Sleep(time.Until(overloadEnd) + 2*testHint)
+		requireMaxDuration(t, "a call after the overload", 5*time.Millisecond, func() { sendGet(transport, newTenantGet("heavy")) })
 	})
 }

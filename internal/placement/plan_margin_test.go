@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,6 +40,12 @@ func newDiskModel(t *testing.T, seed uint64, shardCount, actualBytes, estimatedB
 func (d *diskModel) addSpare(index, usableBytes int) *wire.Node {
 	node := d.JoinNode(clustermodel.NewNode(index, 3))
 	d.capacityBytes[node.Id] = testReserveBytes + usableBytes
+	return node
+}
+
+// reportGrowth makes node report its projected growth, which a node of an earlier release does not.
+func (d *diskModel) reportGrowth(node *wire.Node, growthBytes uint64) *wire.Node {
+	d.Nodes[node.Id].DiskGrowthBytes = &growthBytes
 	return node
 }
 
@@ -153,34 +160,24 @@ func TestEquallyLowDisksMoveNothing(t *testing.T) {
 	}
 }
 
-// It shows a known issue of the README, and fails once that is gone. See journal/bugs/shard-size-omits-memtable.md.
-func TestExpectedFailureUnflushedShardRepeatsItsMove(t *testing.T) {
-	d := newDiskModel(t, 1, 1, 57<<20, 0)
-	d.startDrain(45 << 20)
-	d.runWithDisks(time.Minute)
-	requireEqual(t, "learners are added in the second minute", d.runWithDisks(time.Minute) > 10, true)
-}
-
-// It shows a known issue of the README, and fails once that is gone. See journal/bugs/overestimated-size-costs-a-zone.md.
-func TestExpectedFailureShardWithoutMarginLeavesItsZone(t *testing.T) {
-	d := newDiskModel(t, 1, 1, 57<<20, 57<<20)
-	d.startDrain(68 << 20)
-	d.runWithDisks(5 * time.Minute)
-	d.requireReplicated(1)
-}
-
 func TestMarginNeverTakesTheLastCopyOutsideAZone(t *testing.T) {
-	for _, isRepair := range []bool{false, true} {
+	for _, test := range []struct{ isRepair, reportsGrowth bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		d := newDiskModel(t, 1, 4, 1<<20, 1<<20)
 		d.addSpare(3, 100<<30)
 		d.addSpare(6, 100<<30)
-		d.addSpare(4, testReserveBytes/3)
-		d.addSpare(5, testReserveBytes/3)
+		for _, index := range []int{4, 5} {
+			if spare := d.addSpare(index, testReserveBytes/3); test.reportsGrowth {
+				d.reportGrowth(spare, testReserveBytes/4)
+			}
+		}
 		for _, source := range d.State.Nodes[1:3] {
-			if source.State = wire.NodeState_NODE_STATE_DRAINING; isRepair {
+			if source.State = wire.NodeState_NODE_STATE_DRAINING; test.isRepair {
 				d.StopNode(source, false)
 			}
 			d.runWithDisks(5 * time.Minute)
+		}
+		if !test.isRepair && !test.reportsGrowth {
+			d.requireDrainAwaitsUpgrade(d.State.Nodes[5:])
 		}
 		for _, shard := range d.buildView().Shards {
 			zones := map[string]bool{}
@@ -188,14 +185,59 @@ func TestMarginNeverTakesTheLastCopyOutsideAZone(t *testing.T) {
 				zones[voter.Node.Zone] = !voter.Node.isDraining()
 			}
 			if len(zones) < 2 || slices.Contains(slices.Collect(maps.Values(zones)), false) {
-				t.Errorf("isRepair=%t: shard_id=%d has zones=%v, expected active voters in at least two", isRepair, shard.Descriptor.ShardId, zones)
+				t.Errorf("%+v: shard_id=%d has zones=%v, expected active voters in at least two", test, shard.Descriptor.ShardId, zones)
 			}
 		}
 	}
 }
 
-// The test shows a known issue of the README, and fails once that is gone. See journal/bugs/shard-stays-in-one-zone.md.
-func TestExpectedFailureShardStaysInOneZoneBesideNodeWithoutMargin(t *testing.T) {
+// requireDrainAwaitsUpgrade expects two zones for every shard and a cause in the status. It then upgrades spares.
+func (d *diskModel) requireDrainAwaitsUpgrade(spares []*wire.Node) {
+	d.T.Helper()
+	for _, shard := range d.buildView().Shards {
+		if !slices.ContainsFunc(shard.Voters, func(voter *ReplicaView) bool { return voter.Node.Zone != shard.Voters[0].Node.Zone }) {
+			d.T.Errorf("shard={%v} has all voters in one zone", shard.Descriptor)
+		}
+	}
+	if causes := fmt.Sprint(d.describeBlockedDrains()); !strings.Contains(causes, "upgrade this node") {
+		d.T.Errorf("causes=%s, expected the advice to upgrade a spare", causes)
+	}
+	for _, spare := range spares {
+		d.reportGrowth(spare, testReserveBytes/4)
+	}
+	d.runWithDisks(5 * time.Minute)
+}
+
+func TestUnflushedShardMovesOnce(t *testing.T) {
+	d := newDiskModel(t, 1, 1, 57<<20, 0)
+	d.Shards[1].Usage.UnflushedBytes = 57 << 20
+	d.reportGrowth(d.startDrain(45<<20), testReserveBytes/4)
+	requireEqual(t, "add_count", d.runWithDisks(5*time.Minute), len(d.Shards))
+	requireEqual(t, "full_round_count", d.fullRoundCount, 0)
+	d.requireReplicated(1)
+}
+
+// The source omits the unflushed rows, as an earlier release does.
+func TestMoveThatFillsItsTargetBacksOff(t *testing.T) {
+	d := newDiskModel(t, 1, 1, 57<<20, 0)
+	d.startDrain(45 << 20)
+	d.runWithDisks(time.Hour)
+	d.requireReplicated(1)
+	if addCount := d.runWithDisks(time.Hour); addCount > 2 {
+		t.Errorf("add_count=%d in the second hour, expected at most 2", addCount)
+	}
+}
+
+func TestShardKeepsItsZoneExactlyIfItFitsBesideTheGrowth(t *testing.T) {
+	for growthBytes, sharedZoneCount := range map[uint64]int{11 << 20: 0, 11<<20 + 1: 1} {
+		d := newDiskModel(t, 1, 1, 57<<20, 57<<20)
+		d.reportGrowth(d.startDrain(68<<20), growthBytes)
+		d.runWithDisks(5 * time.Minute)
+		d.requireReplicated(sharedZoneCount)
+	}
+}
+
+func TestShardLeavesItsOnlyZoneForANodeWithoutTheMargin(t *testing.T) {
 	d := newDiskModel(t, 1, 4, 1<<20, 1<<20)
 	d.addSpare(3, 100<<30)
 	d.addSpare(6, 100<<30)
@@ -203,29 +245,24 @@ func TestExpectedFailureShardStaysInOneZoneBesideNodeWithoutMargin(t *testing.T)
 		source.State = wire.NodeState_NODE_STATE_DRAINING
 		d.runWithDisks(5 * time.Minute)
 	}
-	spare := d.addSpare(4, testReserveBytes/3)
-	requireEqual(t, "learners on a node without the margin", d.runWithDisks(5*time.Minute), 0)
-	d.capacityBytes[spare.Id] += testReserveBytes
-	requireEqual(t, "learners once it has the margin", d.runWithDisks(5*time.Minute), len(d.Shards))
+	d.reportGrowth(d.addSpare(4, testReserveBytes/3), testReserveBytes/4)
+	d.runWithDisks(5 * time.Minute)
+	requireEqual(t, "replica_count of the spare", int(SummarizeStatus(d.buildView()).Nodes[5].ReplicaCount), len(d.Shards))
+	requireEqual(t, "full_round_count", d.fullRoundCount, 0)
+	requireEqual(t, "later add_count", d.runWithDisks(5*time.Minute), 0)
 }
 
-// The test shows a known issue of the README, and fails once that is gone. See journal/bugs/last-outside-copy-fills-spare.md.
-func TestExpectedFailureLastCopyOutsideAZoneFillsSpare(t *testing.T) {
+func TestLastCopyOutsideAZoneLeavesSpaceForTheGrowth(t *testing.T) {
+	const growthBytes = testReserveBytes / 3
 	d := newDiskModel(t, 1, 8, 7<<20, 7<<20)
 	// The other two voters end in zone 0.
 	d.addSpare(6, 100<<30)
 	d.State.Nodes[1].State = wire.NodeState_NODE_STATE_DRAINING
 	d.runWithDisks(5 * time.Minute)
-	d.requireSpareFills(d.startDrain(45 << 20))
-}
-
-// requireSpareFills expects a full disk after the growth that TestDrainAndRepairLeaveSpaceForTheLog survives.
-func (d *diskModel) requireSpareFills(spare *wire.Node) {
-	d.T.Helper()
+	spare := d.reportGrowth(d.startDrain(45<<20), growthBytes)
 	d.runWithDisks(2 * time.Minute)
-	d.capacityBytes[spare.Id] -= testReserveBytes / 3
+	d.capacityBytes[d.reportGrowth(spare, 0).Id] -= growthBytes
 	d.runWithDisks(time.Minute)
-	if d.fullRoundCount == 0 {
-		d.T.Error("full_round_count=0, expected the known full disk")
-	}
+	requireEqual(t, "full_round_count", d.fullRoundCount, 0)
+	requireEqual(t, "replica_count of the spare", SummarizeStatus(d.buildView()).Nodes[5].ReplicaCount, 5)
 }

@@ -63,7 +63,7 @@ func TestZoneOutageFillsNoDisk(t *testing.T) {
 			status := SummarizeStatus(view)
 			newPlanner(view, r.history, r.Now).explainBlockedRepairs(status)
 			t.Logf("max_used_bytes=%d, under_replicated_shard_count=%d, add_count=%d", r.maxUsedBytes, len(status.Problems), r.AddCount)
-			limitBytes := (test.diskBytes - repairReserveBytes) / 100 * maxRepairedDiskPercent
+			limitBytes := (test.diskBytes - repairReserveBytes) / 100 * maxDiskPercent
 			if r.maxUsedBytes > limitBytes || r.maxUsedBytes <= limitBytes-test.shardBytes || len(status.Problems) == 0 {
 				t.Fatalf("max_used_bytes=%d, expected within one shard below %d, and shards that wait", r.maxUsedBytes, limitBytes)
 			}
@@ -101,4 +101,22 @@ func TestLostNodeIsRepairedWithinTheLimit(t *testing.T) {
 	r.StopNode(r.State.Nodes[7], false)
 	r.runWithDisks(15 * time.Minute)
 	r.RequireRepaired()
+}
+
+// The learner's shard has no leader, so its copy never ends.
+func TestRepairDoesNotWaitForAStoppedTransfer(t *testing.T) {
+	m := newModelCluster(t, 1, 3, 3, 2, Policy{})
+	blocked, spare, stopped, repaired := m.AddNode(3), m.AddNode(3), m.Shards[1], m.Shards[2]
+	m.setFreeBytes(blocked, 1<<30)
+	stopped.Usage, repaired.Usage = &wire.ShardUsage{SizeBytes: 500 << 20}, &wire.ShardUsage{SizeBytes: 500 << 20}
+	m.ApplyChange(stopped, nil, &wire.ChangeReplicas{AddLearnerNodeId: blocked.Id})
+	// With storage-0, this voter is a majority that is down.
+	lost := m.AddNode(3)
+	stopped.Descriptor.FindReplicaOnNode(m.State.Nodes[1].Id).NodeId = lost.Id
+	delete(stopped.ReplicaByNodeID, m.State.Nodes[1].Id)
+	m.AdvanceRaft()
+	m.StopNode(lost, false)
+	m.StopNode(m.State.Nodes[0], false)
+	m.runFor(time.Minute)
+	requireEqual(t, "the spare has a voter", repaired.Descriptor.FindReplicaOnNode(spare.Id).IsVoter(), true)
 }

@@ -2,6 +2,7 @@ package quota
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -40,6 +41,9 @@ type Scheduler struct {
 	queue         fairqueue.Queue
 	usedSlotCount int
 	isTimerSet    bool
+	// slowestRate is the lowest recent rate. It grows by at most the factor e in MaxAcceptedWait.
+	slowestRate float64
+	advancedAt  time.Time
 }
 
 // Work is a request for a turn. Tenant is any comparable value.
@@ -60,13 +64,14 @@ type waiter struct {
 
 // NewScheduler returns a scheduler whose tenants have no debt.
 func NewScheduler(resource Resource) *Scheduler {
-	return &Scheduler{resource: resource, queue: fairqueue.Queue{Burst: resource.Burst}}
+	return &Scheduler{resource: resource, queue: fairqueue.Queue{Burst: resource.Burst}, slowestRate: math.Inf(1)}
 }
 
-func (s *Scheduler) advanceLocked(now time.Time) (ratePerSecond float64) {
-	ratePerSecond = s.resource.GetRate(now)
+func (s *Scheduler) advanceLocked(now time.Time) {
+	ratePerSecond := s.resource.GetRate(now)
 	s.queue.Advance(now, ratePerSecond)
-	return ratePerSecond
+	growth := math.Exp(float64(max(now.Sub(s.advancedAt), 0)) / float64(MaxAcceptedWait))
+	s.slowestRate, s.advancedAt = min(ratePerSecond, s.slowestRate*growth), now
 }
 
 func (s *Scheduler) hasFreeSlotLocked() bool {
@@ -92,15 +97,19 @@ func (s *Scheduler) tryStartLocked(tenant any, cost float64) bool {
 	return true
 }
 
-// Charge adds the cost of work that could not wait to the debt of tenant.
-func (s *Scheduler) Charge(now time.Time, tenant any, cost float64) {
+// TryCharge adds the cost of work that has had no turn to the debt of tenant, unless that already takes MaxAcceptedWait to repay.
+func (s *Scheduler) TryCharge(tenant any, cost float64) bool {
 	if s == nil {
-		return
+		return true
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.advanceLocked(now)
+	s.advanceLocked(time.Now())
+	if s.predictWaitLocked(tenant, true) >= MaxAcceptedWait {
+		return false
+	}
 	s.queue.Charge(tenant, cost)
+	return true
 }
 
 // Refund is fairqueue.Queue.Refund.
@@ -113,26 +122,27 @@ func (s *Scheduler) Refund(tenant any, cost float64) {
 	s.queue.Refund(tenant, cost)
 }
 
-// PredictWait returns how long further work of tenant would wait at the present rate.
+// PredictWait returns how long further work of tenant would wait at the lowest recent rate.
 func (s *Scheduler) PredictWait(now time.Time, tenant any, isInProgress bool) time.Duration {
 	if s == nil {
 		return 0
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.predictWaitLocked(s.advanceLocked(now), tenant, isInProgress)
+	s.advanceLocked(now)
+	return s.predictWaitLocked(tenant, isInProgress)
 }
 
-func (s *Scheduler) predictWaitLocked(ratePerSecond float64, tenant any, isInProgress bool) time.Duration {
-	return time.Duration(s.queue.PredictCost(tenant, isInProgress) / ratePerSecond * float64(time.Second))
+func (s *Scheduler) predictWaitLocked(tenant any, isInProgress bool) time.Duration {
+	return time.Duration(s.queue.PredictCost(tenant, isInProgress) / s.slowestRate * float64(time.Second))
 }
 
-// Enqueue adds work for which TryStart has failed. It calls resume once, on another goroutine, and resume must
-// not block. isTurn is false if work.MaxWait has passed; the work then has no slot and has not been charged.
-func (s *Scheduler) Enqueue(work Work, resume func(isTurn bool)) {
+// Enqueue adds work for which TryStart has failed, and calls resume once, on another goroutine. resume must not block. After
+// work.MaxWait the work starts out of turn rather than being refused late, unless its tenant's debt exceeds MaxAcceptedWait.
+func (s *Scheduler) Enqueue(work Work, resume func(mayStart bool)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.enqueueLocked(work, resume)
+	s.enqueueLocked(work, func(isTurn bool) { resume(isTurn || s.TryCharge(work.Tenant, work.Cost)) })
 }
 
 func (s *Scheduler) enqueueLocked(work Work, resume func(isTurn bool)) (expiry *time.Timer) {
@@ -151,16 +161,15 @@ func (s *Scheduler) enqueueLocked(work Work, resume func(isTurn bool)) (expiry *
 	return expiry
 }
 
-// Wait is TryStart and, if that fails, Enqueue. It returns the argument of resume, and whether the work had to wait.
-// The end of ctx has the effect of work.MaxWait.
+// Wait blocks until the turn of work. It gives up, without a charge or a slot, after work.MaxWait or at the end of ctx.
 func (s *Scheduler) Wait(ctx context.Context, work Work) (isTurn, hasWaited bool) {
 	if s == nil {
 		return true, false
 	}
 	s.mutex.Lock()
-	ratePerSecond := s.advanceLocked(time.Now())
+	s.advanceLocked(time.Now())
 	isTurn = s.tryStartLocked(work.Tenant, work.Cost)
-	if isTurn || work.MaxPredictedWait != 0 && s.predictWaitLocked(ratePerSecond, work.Tenant, work.IsInProgress) > work.MaxPredictedWait {
+	if isTurn || work.MaxPredictedWait != 0 && s.predictWaitLocked(work.Tenant, work.IsInProgress) > work.MaxPredictedWait {
 		s.mutex.Unlock()
 		return isTurn, false
 	}
