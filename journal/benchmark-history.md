@@ -64,7 +64,7 @@ IDs on. Its host has other tenants, and identical runs differ by a factor of up 
 
 ### Against the baseline
 
-Commit 1dbeb36 and the one in [bench/BASELINE](../bench/BASELINE), each with its own kvbench, alternately, three runs each. In the first
+Commit 1dbeb36 and the baseline, 967242c2, each with its own kvbench, alternately, three runs each. In the first
 pair the vCPUs waited 157 and 472 s for the host, and in the other runs under 3 s.
 
 | `chat` at its capacity | Baseline | Current | Target |

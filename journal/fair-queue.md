@@ -52,7 +52,7 @@ The controller does not see the queue's waits. A wait of a second would take its
 
 ## Measurements
 
-Each row is one run on a quiet machine with 32 vCPUs, at a given capacity and without the recovery period. The other tenants' success was 100% in every row.
+Each row is one run on an otherwise idle machine with 32 vCPUs, at a given capacity and without the recovery period. The other tenants' success was 100% in every row.
 The first build had neither the stricter target nor saved refunds. Both builds preceded the changes to the prediction, the allowance and the delay. The defaults were then a window of 50 µs, a burst of 2 ms and 50 µs for a connection. Steal time is the peak, in CPUs.
 
 | Scenario and capacity | Variant | Others' p99 ratio | Refusal p99, ms | Steal |

@@ -3,7 +3,7 @@
 ## The problem
 
 Each overload scenario was written for one known failure, and the limiters were then tuned until it passed. Three scenarios that a
-tester wrote afterwards, with another pool size, value size and number of callers, failed. The random workloads in virtual time have no
+model wrote afterwards, with another pool size, value size and number of callers, failed. The random workloads in virtual time have no
 sockets, handshakes or sidecars, and that is where those failures spent their CPU time.
 
 ## The design

@@ -79,4 +79,4 @@ That is less than the prototype's 42% on 16 cores, although the frames fall as m
 with 1,577 splits. Its first campaign failed 15 of 150 seeds with lost writes. All 15 had the fault whose short-lived clients dial for themselves, and those
 clients wrote the history's keys in the default namespace: an error of the harness.
 
-A tester, a model, found that a separator that is not UTF-8 made every later backup fail. It is now refused.
+A model-run test found that a separator that is not UTF-8 made every later backup fail. It is now refused.
