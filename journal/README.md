@@ -47,11 +47,11 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Event loops](event-loops.md)
 - [Wake-ups and the cost of a frame](wake-ups.md)
 - [Single SDK calls](single-calls.md)
-- [Fewer frames for every action](fewer-frames.md)
-- [Shard keys](shard-key.md)
 - [Batch order through resends](batch-order.md)
 - [Dead connections and connection caps](liveness.md)
 - [Garbage collector headroom](gc-headroom.md)
+- [Fewer frames for every action](fewer-frames.md)
+- [Shard keys](shard-key.md)
 
 ## The store
 

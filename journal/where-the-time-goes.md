@@ -35,3 +35,23 @@ stages decides its latency.
 - Unloaded, the time goes to hand-offs. The three log syncs take 1.1 ms of 11.4, and the gateways hold an action for 8.9 ms, twice as long as storage does.
 - At half of the target, 14 threads wait for a core while 6 cores idle. Work arrives in lumps, and a stage's 90th percentile is four times its median.
 - At the target the machine is busy, and storage takes half of it. Each process needs less to do per call.
+
+## After the fair queue, background slices and commit notices
+
+Commit 4f3d2d0d alternated with beb1449a, three runs each, in this order in every cell. The steal time differs so much between the runs that
+they show neither a gain nor a loss of throughput. Four of the six runs at 6,700 actions/s are invalid, because the generator fell behind.
+
+| | 4f3d2d0d | beb1449a |
+| --- | --- | --- |
+| **3,500 actions/s:** cores that the host withheld | 0.0, 2.2, 0.0 | 3.8, 0.3, 0.3 |
+| Action p50, ms | 30, 56, 30 | 82, 37, 39 |
+| Action p99, ms | 51, 195, 62 | 200, 90, 172 |
+| One stage at the gateway in the run with the least steal: half, 90%, 99% done within, ms | 2, 8, 8 | 2, 8, 16 |
+| Storage cores computing; in the kernel | 9.6, 9.2, 9.7; 3.5, 2.8, 3.5 | 9.1, 9.8, 9.7; 2.6, 3.4, 3.3 |
+| Storage threads that wait for a core | 5.0, 5.8, 5.1 | 6.6, 5.8, 6.1 |
+| **6,700 actions/s:** cores that the host withheld | 0.0, 0.3, 0.0 | 2.5, 1.0, 0.1 |
+| Million calls served per second | 1.61, 1.39, 1.65 | 1.36, 1.42, 1.51 |
+| Cores of storage; gateways; the generator | 13.9 to 14.3; 6.4 to 6.7; 6.2 to 6.4 | 12.6 to 14.0; 6.1 to 6.7; 6.2 to 6.3 |
+
+**What stands in the way.** At the target the machine is still busy: 27 cores serve 1.6M calls/s, which is 1.7 to 2.2 times the skeleton's cost. The shares of the
+roles have not moved, since none of these changes gives a call less to do. The gateway cache, fewer hand-offs and fewer allocations would.
