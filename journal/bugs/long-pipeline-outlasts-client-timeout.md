@@ -39,3 +39,15 @@ one until a read empties the socket (`arrivalClock`).
 **Tests.** `TestPipelineEndsBeforeClientTimeout` and `TestRoundTripEndsBeforeClientTimeout` in `resp`, and `TestLongPipelineOfGoRedisAppliesAtMostOnce` in test/redis.
 
 **Cost.** A go-redis client with a longer timeout than the default must declare it. One more system call for each read of 4 KiB or more.
+
+**Still open.** A sidecar that is stopped past the timeout cannot prevent the resend (`TestExpectedFailureStalledSidecarRepeatsGoRedisPipeline`).
+`TestLongPipelineOfGoRedisAppliesAtMostOnce` also fails on starved CPUs, always with the library's name sent. The cause is unknown. With three busy loops per CPU
+and three clusters per four CPUs:
+
+| Variant | Failed runs |
+| --- | --- |
+| As built | 2 of 14 |
+| Round trips start by 40% of the timeout and end by 60% | 2 of 25 |
+| An input that ends inside a command keeps the arrival time, although the socket is empty | 3 of 11 |
+
+Neither variant was kept. Not examined: whether the time goes to the replies, to the release of a prepared batch or to the client's own write timeout.
