@@ -21,7 +21,7 @@ var ErrNoSpaceToCompact = errors.New("kv: the compaction does not fit on the dis
 // whether it found one. Pebble alone compacts only when a level outgrows its size, which a store that
 // takes no more puts never does. A table whose keys are all below minKey is ignored.
 //
-// Unless isUrgent is set, the compaction is paced, and only a table that frees more than its own size qualifies.
+// Unless isUrgent is set, the compaction is paced, and only a table that mayFreeSpace qualifies.
 func (e *Engine) ReclaimSpace(ctx context.Context, minKey []byte, isUrgent bool, skipCount int) (foundTable bool, err error) {
 	if err := e.Acquire(); err != nil {
 		return false, err
@@ -41,9 +41,14 @@ func (e *Engine) ReclaimSpace(ctx context.Context, minKey []byte, isUrgent bool,
 	if err != nil {
 		return false, err
 	}
-	tables := slices.DeleteFunc(slices.Concat(levels[:len(levels)-1]...), func(table pebble.SSTableInfo) bool {
-		return bytes.Compare(table.Largest.UserKey, minKey) < 0 || !isUrgent && estimateDeletedBytes(table) <= table.Size
-	})
+	var tables []pebble.SSTableInfo
+	for level, levelTables := range levels[:len(levels)-1] {
+		for _, table := range levelTables {
+			if bytes.Compare(table.Largest.UserKey, minKey) >= 0 && (isUrgent || mayFreeSpace(level, table)) {
+				tables = append(tables, table)
+			}
+		}
+	}
 	if len(tables) == 0 {
 		return false, nil
 	}
@@ -87,6 +92,13 @@ func (e *Engine) markUnpinnedTables() error {
 func (e *Engine) markTable(table pebble.SSTableInfo) error {
 	key := table.Smallest.UserKey
 	return e.db.RangeKeyDelete(key, append(slices.Clip(key), 0), pebble.NoSync)
+}
+
+// mayFreeSpace reports whether table frees more than its own size. Pebble's estimate omits the rows of level 0, so a table
+// of that level also qualifies if it mainly comes from deletes, each of which writes a tombstone and a request record.
+func mayFreeSpace(level int, table pebble.SSTableInfo) bool {
+	stats := table.TableStats
+	return estimateDeletedBytes(table) > table.Size || level == 0 && 3*stats.NumDeletions > stats.NumEntries
 }
 
 func estimateDeletedBytes(table pebble.SSTableInfo) uint64 {
