@@ -31,6 +31,7 @@ var kinds = map[string]func(context.Context, *environment) (report.Report, error
 	"width":       runWidth,
 	"history":     onKvgate(recordHistory),
 	"failover":    onKvgate(runFailover),
+	"rebuild":     onKvgate(runRebuild),
 	"soak":        onKvgate(runSoak),
 }
 
