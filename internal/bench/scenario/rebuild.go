@@ -165,7 +165,7 @@ func (r *rebuildRun) measureLoadedRebuild(ctx context.Context, result *rebuildRe
 // measureRebuild starts the victim, and returns once the cluster is fully replicated.
 func (r *rebuildRun) measureRebuild(ctx context.Context) (rebuildFigures, error) {
 	first := r.takeSample(ctx)
-	startedAt, last := first.takenAt, first
+	startedAt, last, printed := first.takenAt, first, first
 	if err := r.nodes.RestoreNodes(); err != nil {
 		return rebuildFigures{}, err
 	}
@@ -188,6 +188,10 @@ func (r *rebuildRun) measureRebuild(ctx context.Context) (rebuildFigures, error)
 			first = sample
 		case sample.sentBytes > last.sentBytes:
 			last = sample
+		}
+		if duration := last.takenAt.Sub(printed.takenAt); duration >= time.Second {
+			r.printProgress("%-9s %6.0f MB/s", "transfer", (last.sentBytes-printed.sentBytes)/1e6/duration.Seconds())
+			printed = last
 		}
 	}
 	megabytes := (last.sentBytes - first.sentBytes) / 1e6
