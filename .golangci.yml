@@ -71,6 +71,7 @@ linters:
             - github.com/kiwave/kvgate/internal/balancer
             - github.com/kiwave/kvgate/internal/batchorder
             - github.com/kiwave/kvgate/internal/contexttime
+            - github.com/kiwave/kvgate/internal/gateway/
             - github.com/kiwave/kvgate/internal/quota
             - github.com/kiwave/kvgate/internal/health
             - github.com/kiwave/kvgate/internal/schedulerdelay

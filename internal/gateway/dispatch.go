@@ -5,15 +5,13 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/gateway/readplan"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
 	minRetryBackoff = 4 * time.Millisecond
 	maxRetryBackoff = 64 * time.Millisecond
-	// fallbackTimeout bounds the wait for a replica that is not known to lead. It may be paused, and
-	// no routing change would then move the operation back to the leader.
-	fallbackTimeout = 250 * time.Millisecond
 )
 
 // assignment is the decision to send one task to the node at nodeIndex of a view.
@@ -39,7 +37,7 @@ func (e *execution) dispatchLocked(now time.Time) {
 	var detours detourTable
 	for index := range e.tasks {
 		task := &e.tasks[index]
-		if e.results[index] != nil || task.holder != nil || task.isPaced {
+		if !task.state.IsOnLeaderPath() {
 			continue
 		}
 		isResend := task.route != nil
@@ -71,7 +69,7 @@ func (e *execution) routeTaskLocked(now time.Time, view *view, task *task, retry
 		case hasNewRoute && route.LeaderNodeID != 0 && route.LeaderNodeID != frame.node.id:
 			// The former leader may be paused. Its other shards stay in the frame.
 			e.abandonSendLocked(task)
-		case route.LeaderNodeID != frame.node.id && now.Sub(frame.sentAt) >= fallbackTimeout:
+		case route.LeaderNodeID != frame.node.id && now.Sub(frame.sentAt) >= readplan.FallbackTimeout:
 			e.abandonSendLocked(task)
 			e.lastFailure = fmt.Sprintf("storage node %s did not answer", frame.node.address)
 			e.recordFailureLocked(now, task)
@@ -121,8 +119,8 @@ func (e *execution) parkUnsentLocked(now time.Time, view *view) {
 	for index := range e.tasks {
 		task := &e.tasks[index]
 		switch {
-		case e.results[index] != nil || task.holder != nil || task.isPaced:
-		case task.frame != nil:
+		case !task.state.IsOnLeaderPath():
+		case task.state == readplan.TaskInFlight:
 			needsRetry = needsRetry || task.frame.node.id != task.route.LeaderNodeID
 		case !verdicts.isLongOutage(e.gateway, now, view, task.route) && !e.isParkTimeOverLocked(now, task) && mayPark():
 			needsRetry = true

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/gateway/readplan"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/tracing"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -51,27 +52,26 @@ type execution struct {
 	quorum      quorumState
 }
 
-// task is one operation on its way to one shard. Until it has a result, it is in flight in
-// exactly one frame, held by a quorum read, or parked.
+// task is one operation on its way to one shard.
 type task struct {
 	operation *wire.Operation
 	hash      uint64
-	frame     *frame
-	holder    *readGroup
+	// frame is set in the state TaskInFlight, and holder in TaskHeld.
+	frame  *frame
+	holder *readplan.Attempt
 	// route is what the last dispatch saw; nil before the first.
 	route *topology.Route
 	// giveUpAfter is the time since startedAt at which a parked task is refused; 0 until it fails.
 	giveUpAfter time.Duration
 	// failureCount counts the failed sends on route.
 	failureCount int32
+	state        readplan.TaskState
 	// unanswered means that an earlier send may have been executed, or may be yet.
 	unanswered bool
 	// isLeaderOnly means that the task counts in quorumState.leaderOnlyCount, and isLate that it is hedged.
 	isLeaderOnly, isLate bool
 	// isResized means that the read has been sent again with a reservation, of which reservedBytes is unused.
-	isResized bool
-	// isPaced means that the read waits for its turn in Gateway.largeReads.
-	isPaced       bool
+	isResized     bool
 	reservedBytes int32
 }
 
@@ -148,11 +148,11 @@ func (e *execution) abortLocked(reason string) {
 	refusedCount := 0
 	for index := range e.tasks {
 		task := &e.tasks[index]
-		switch {
-		case e.results[index] != nil:
-		case task.holder != nil:
+		switch task.state {
+		case readplan.TaskFinished:
+		case readplan.TaskHeld:
 			e.setResultLocked(index, wire.NewUnanswered(task.operation, reason+" before two replicas answered"))
-		case task.frame != nil:
+		case readplan.TaskInFlight:
 			message := fmt.Sprintf("%s before storage node %s answered", reason, task.frame.node.address)
 			e.abandonSendLocked(task)
 			e.setResultLocked(index, wire.NewUnanswered(task.operation, message))
@@ -182,6 +182,7 @@ func (e *execution) settleLocked(index int, result *wire.Result) {
 
 func (e *execution) setResultLocked(index int, result *wire.Result) {
 	e.results[index] = result
+	e.tasks[index].state = readplan.TaskFinished
 	e.pendingCount--
 	if e.tasks[index].isLeaderOnly {
 		e.quorum.leaderOnlyCount--

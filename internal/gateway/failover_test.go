@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/gateway/readplan"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -161,7 +162,7 @@ func TestPausedFallbackReplicaDoesNotHoldOperation(t *testing.T) {
 		})
 		response := c.callGateway(newPut(1, "a"))
 		response.requireCodes(t, wire.CodeOK)
-		response.requireLatency(t, fallbackTimeout, 2*fallbackTimeout)
+		response.requireLatency(t, readplan.FallbackTimeout, 2*readplan.FallbackTimeout)
 	})
 }
 

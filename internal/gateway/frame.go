@@ -8,6 +8,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/batchorder"
+	"github.com/kiwave/kvgate/internal/gateway/readplan"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -104,6 +105,7 @@ func (e *execution) sendFrameLocked(now time.Time, node *storageNode, request *w
 	}
 	frame := &frame{node: node, taskIndexes: taskIndexes, taskCount: len(taskIndexes), sentAt: now, expiresAt: now.Add(request.Timeout())}
 	for _, index := range taskIndexes {
+		e.tasks[index].state = readplan.TaskInFlight
 		e.tasks[index].frame = frame
 	}
 	g.recordRequest(now, node)
@@ -123,6 +125,7 @@ func (e *execution) sendFrameLocked(now time.Time, node *storageNode, request *w
 // detachLocked takes task out of its frame, and reports whether the frame is now empty.
 func (e *execution) detachLocked(task *task) bool {
 	frame := task.frame
+	task.state.Leave(readplan.TaskInFlight)
 	task.frame = nil
 	if frame.taskCount--; frame.taskCount > 0 {
 		return false

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/gateway/readplan"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/telemetry"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -36,7 +37,7 @@ type metrics struct {
 	unansweredReads, unansweredWrites prometheus.Counter
 	tenantRefusals                    *prometheus.CounterVec
 	refusals                          map[string]prometheus.Counter
-	quorumReads                       [len(readKindNames)]struct{ served, unproven prometheus.Counter }
+	quorumReads                       [len(readplan.SourceNames)]struct{ served, unproven prometheus.Counter }
 	collectors                        []prometheus.Collector
 }
 
@@ -83,7 +84,7 @@ func newMetrics(g *Gateway) *metrics {
 	quorumReads := prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: prefix + "quorum_reads_total", Help: "Reads that were sent to two replicas at once, by the source of the data and by outcome.",
 	}, []string{"source", "outcome"})
-	for kind, source := range readKindNames {
+	for kind, source := range readplan.SourceNames {
 		m.quorumReads[kind].served, m.quorumReads[kind].unproven = quorumReads.WithLabelValues(source, "served"), quorumReads.WithLabelValues(source, "unproven")
 	}
 	m.collectors = append(m.collectors, quorumReads, m.latency, m.queueWait, unanswered, m.tenantRefusals, refusals)

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/gateway/readplan"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -48,9 +49,12 @@ type partitionCacheEntry struct {
 	hitCount atomic.Int64
 }
 
+// GetEvidence implements readplan.Snapshot.
+func (s *partitionCacheEntry) GetEvidence() *wire.ReadEvidence { return s.evidence }
+
 // groupCachedReadsLocked returns the request's gets of partition if its snapshot may answer them, or nil. Any
 // other operation on the partition sends them all to the leader, which keeps their order.
-func (e *execution) groupCachedReadsLocked(now time.Time, plan *readPlan, partition *hotPartition) *readGroup {
+func (e *execution) groupCachedReadsLocked(now time.Time, plan *readPlan, partition *hotPartition) *readplan.Attempt {
 	if partition.id.namespaceID != e.namespaceID {
 		return nil
 	}
@@ -61,7 +65,7 @@ func (e *execution) groupCachedReadsLocked(now time.Time, plan *readPlan, partit
 		case task.operation.Type != wire.OpGet || !bytes.Equal(task.operation.PartitionKey, partition.key):
 			// The next read would otherwise spend a round trip on a validation that fails.
 			if snapshot := partition.snapshot.Load(); snapshot != nil && task.operation.IsWrite() {
-				snapshot.discard(plan.age)
+				snapshot.discard(plan.Cluster.age)
 			}
 			return nil
 		default:
@@ -71,17 +75,19 @@ func (e *execution) groupCachedReadsLocked(now time.Time, plan *readPlan, partit
 	if len(taskIndexes) == 0 {
 		return nil
 	}
-	route, snapshot := plan.view.table.FindRoute(partition.id.hash), partition.snapshot.Load()
-	if !partition.isEager && e.needsNodeLocked(plan.view, route.LeaderNodeID) {
+	route, snapshot := plan.Cluster.view.table.FindRoute(partition.id.hash), partition.snapshot.Load()
+	if !partition.isEager && e.needsNodeLocked(plan.Cluster.view, route.LeaderNodeID) {
 		// More gets in that frame cost less than two validations.
 		return nil
 	}
-	plan.probeLateReplicas(route.ShardID)
+	plan.Cluster.probeLateReplicas(route.ShardID, e.namespaceID)
 	if snapshot == nil || snapshot.shardID != route.ShardID {
 		e.startSnapshotLoad(now, plan, partition)
 		return nil
 	}
-	return &readGroup{kind: readKindCached, route: route, taskIndexes: taskIndexes, touchHashes: snapshot.touchHashes, snapshot: snapshot}
+	return &readplan.Attempt{
+		Source: readplan.SourceSnapshot, Route: route, TaskIndexes: taskIndexes, TouchHashes: snapshot.touchHashes, Snapshot: snapshot,
+	}
 }
 
 // needsNodeLocked reports whether the node leads the shard of a task outside the hot partitions.
@@ -98,11 +104,12 @@ func (e *execution) needsNodeLocked(view *view, nodeID uint64) bool {
 	return false
 }
 
-// readSnapshotLocked returns the results of the group's gets, or nil if the tenant has no memory for them.
-func (e *execution) readSnapshotLocked(group *readGroup) []*wire.Result {
-	items, sizeBytes := group.snapshot.items, 0
-	results := wire.ResultPool.Allocate(e.resources.arena, len(group.taskIndexes))
-	for position, index := range group.taskIndexes {
+// readSnapshotLocked returns the results of the attempt's gets, or nil if the tenant has no memory for them.
+func (e *execution) readSnapshotLocked(attempt *readplan.Attempt) []*wire.Result {
+	snapshot := attempt.Snapshot.(*partitionCacheEntry)
+	items, sizeBytes := snapshot.items, 0
+	results := wire.ResultPool.Allocate(e.resources.arena, len(attempt.TaskIndexes))
+	for position, index := range attempt.TaskIndexes {
 		found, isPresent := slices.BinarySearchFunc(items, e.tasks[index].operation.SortKey, func(item *wire.Item, sortKey []byte) int {
 			return bytes.Compare(item.SortKey, sortKey)
 		})
@@ -116,18 +123,18 @@ func (e *execution) readSnapshotLocked(group *readGroup) []*wire.Result {
 	if !e.resources.resultCharge.TryAdd(min(sizeBytes, e.request.ResponseBudget())) {
 		return nil
 	}
-	group.snapshot.hitCount.Add(1)
+	snapshot.hitCount.Add(1)
 	return results
 }
 
 // startSnapshotLoad scans the partition on its leader, on behalf of the request's tenant. The scan needs no
 // confirmation, because every use of the snapshot is validated.
 func (e *execution) startSnapshotLoad(now time.Time, plan *readPlan, partition *hotPartition) {
-	g, view := e.gateway, plan.view
+	g, view := e.gateway, plan.Cluster.view
 	route := view.table.FindRoute(partition.id.hash)
 	loadAt, nodeIndex := partition.loadAt.Load(), view.findNode(route.LeaderNodeID)
-	if int64(plan.age) < loadAt || nodeIndex == noNode || !view.nodes[nodeIndex].isAvailable(plan.age) ||
-		!partition.loadAt.CompareAndSwap(loadAt, int64(plan.age+snapshotTimeout)) {
+	if int64(plan.Cluster.age) < loadAt || nodeIndex == noNode || !view.nodes[nodeIndex].isAvailable(plan.Cluster.age) ||
+		!partition.loadAt.CompareAndSwap(loadAt, int64(plan.Cluster.age+snapshotTimeout)) {
 		return
 	}
 	touchHashes := []uint64{wire.HashTouchedPartition(partition.key)}

@@ -7,26 +7,13 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/batchorder"
+	"github.com/kiwave/kvgate/internal/gateway/readplan"
 	"github.com/kiwave/kvgate/internal/quota"
-	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// A quorum read asks two replicas of a shard at once, and uses the results only if wire.ProvesCurrent accepts
-// their evidence. It runs beside the leader's path, which takes over whatever it cannot prove. A first attempt
-// holds its tasks back from that path until it fails, lacks a quorum replica or its leader is replaced. A hedge holds none.
-
-// readKind is where the results of a quorum read come from.
-type readKind int
-
-const (
-	readKindLeader readKind = iota
-	readKindFollower
-	readKindCached
-)
-
-var readKindNames = [...]string{"leader", "follower", "cache"}
+// This file sends the frames of the quorum reads that package readplan plans, and applies what it decides.
 
 // quorumState is an execution's quorum reads.
 type quorumState struct {
@@ -44,39 +31,10 @@ type quorumState struct {
 	hasLeaderOnly bool
 }
 
-// readGroup is one attempt at reads of one shard. They finish together, which keeps the reads of a key in order.
-type readGroup struct {
-	kind        readKind
-	route       *topology.Route
-	taskIndexes []int32
-	// touchHashes is empty if only the leader's term can prove the results.
-	touchHashes []uint64
-	// leader is set if only the leader is asked for the data. allAskedAt is when every follower was then asked for
-	// evidence, or zero.
-	leader       *storageNode
-	allAskedAt   time.Time
-	isLeaderLate bool
-	// isLeaderless means that the leader's path would refuse the reads.
-	isLeaderless bool
-	// snapshot is set for readKindCached.
-	snapshot *partitionCacheEntry
-	answers  []readAnswer
-	// awaitedCount counts the replicas that have not answered, and awaitedDataCount those of them that read.
-	awaitedCount, awaitedDataCount int
-	isHolder, isOver               bool
-}
-
-type readAnswer struct {
-	evidence *wire.ReadEvidence
-	// results is parallel to readGroup.taskIndexes, or nil.
-	results []*wire.Result
-}
-
-// quorumFrame is one request with a ReadQuery. parts is parallel to the query's shards.
+// quorumFrame is a planned frame that has been sent.
 type quorumFrame struct {
+	readplan.Frame
 	node       *storageNode
-	parts      []framePart
-	readCount  int
 	pending    transport.Pending
 	sentAt     time.Time
 	hedgeDelay time.Duration
@@ -84,27 +42,24 @@ type quorumFrame struct {
 	isInFlight, isWaiting bool
 }
 
-type framePart struct {
-	group    *readGroup
-	hasReads bool
-}
-
-func (e *execution) holdLocked(group *readGroup) {
-	group.isHolder = true
-	e.quorum.heldCount += int32(len(group.taskIndexes))
-	for _, index := range group.taskIndexes {
-		e.tasks[index].holder = group
+func (e *execution) holdLocked(attempt *readplan.Attempt) {
+	attempt.IsHolder = true
+	e.quorum.heldCount += int32(len(attempt.TaskIndexes))
+	for _, index := range attempt.TaskIndexes {
+		e.tasks[index].state = readplan.TaskHeld
+		e.tasks[index].holder = attempt
 	}
 }
 
-// releaseLocked leaves the group's tasks to the next dispatch, and reports whether it held them.
-func (e *execution) releaseLocked(group *readGroup) bool {
-	if !group.isHolder {
+// releaseLocked leaves the attempt's tasks to the next dispatch, and reports whether it held them.
+func (e *execution) releaseLocked(attempt *readplan.Attempt) bool {
+	if !attempt.IsHolder {
 		return false
 	}
-	group.isHolder = false
-	e.quorum.heldCount -= int32(len(group.taskIndexes))
-	for _, index := range group.taskIndexes {
+	attempt.IsHolder = false
+	e.quorum.heldCount -= int32(len(attempt.TaskIndexes))
+	for _, index := range attempt.TaskIndexes {
+		e.tasks[index].state.Leave(readplan.TaskHeld)
 		e.tasks[index].holder = nil
 	}
 	return true
@@ -115,7 +70,7 @@ func (e *execution) releaseFormerLeadersLocked() {
 	table := e.gateway.view.Load().table
 	for index := range e.tasks {
 		task := &e.tasks[index]
-		if holder := task.holder; holder != nil && holder.leader != nil && table.FindRoute(task.hash).LeaderNodeID != holder.leader.id {
+		if holder := task.holder; holder != nil && holder.LeaderID != 0 && table.FindRoute(task.hash).LeaderNodeID != holder.LeaderID {
 			e.releaseLocked(holder)
 		}
 	}
@@ -123,31 +78,37 @@ func (e *execution) releaseFormerLeadersLocked() {
 
 // sendPlanLocked may release tasks, so a dispatch must follow a first attempt.
 func (e *execution) sendPlanLocked(now time.Time, plan *readPlan) {
-	if len(plan.frames) == 0 {
+	if len(plan.Frames) == 0 {
 		return
 	}
 	var scratch wire.Arena
 	defer scratch.Release()
-	request, query := e.newStorageRequest(now, plan.view.clusterID), &wire.ReadQuery{}
+	request, query := e.newStorageRequest(now, plan.Cluster.view.clusterID), &wire.ReadQuery{}
 	operations := wire.OperationPool.Pointers.Allocate(&scratch, len(e.tasks))
 	// A large result is late because of its size, and a hedge's copies would only be later. A contended tenant must
 	// reserve it first.
 	if request.ReadQuery = query; e.quorum.hedgeCount > 0 || e.resources.tenant.IsContended(now) {
 		request.ReservedResponseBytes = quota.MaxSmallBytes
 	}
-	e.quorum.frames = append(e.quorum.frames, plan.frames...)
-	for _, frame := range plan.frames {
+	view, frames := plan.Cluster.view, make([]quorumFrame, len(plan.Frames))
+	e.quorum.frames = slices.Grow(e.quorum.frames, len(frames))
+	for index, planned := range plan.Frames {
+		frame := &frames[index]
+		frame.Frame = planned
+		frame.node = view.nodes[planned.NodeIndex]
+		frame.hedgeDelay = view.getShardHedgeDelay(planned.Parts[0].Attempt.Route.ShardID)
+		e.quorum.frames = append(e.quorum.frames, frame)
 		query.ShardIds, query.TouchHashCounts, query.TouchHashes = query.ShardIds[:0], query.TouchHashCounts[:0], query.TouchHashes[:0]
 		request.Operations = operations[:0]
-		for _, part := range frame.parts {
-			query.ShardIds = append(query.ShardIds, part.group.route.ShardID)
-			query.TouchHashCounts = append(query.TouchHashCounts, uint32(len(part.group.touchHashes)))
-			query.TouchHashes = append(query.TouchHashes, part.group.touchHashes...)
-			for position := 0; part.hasReads && position < len(part.group.taskIndexes); position++ {
-				request.Operations = append(request.Operations, e.tasks[part.group.taskIndexes[position]].operation)
+		for _, part := range frame.Parts {
+			query.ShardIds = append(query.ShardIds, part.Attempt.Route.ShardID)
+			query.TouchHashCounts = append(query.TouchHashCounts, uint32(len(part.Attempt.TouchHashes)))
+			query.TouchHashes = append(query.TouchHashes, part.Attempt.TouchHashes...)
+			for position := 0; part.HasReads && position < len(part.Attempt.TaskIndexes); position++ {
+				request.Operations = append(request.Operations, e.tasks[part.Attempt.TaskIndexes[position]].operation)
 			}
 		}
-		request.MaxResponseBytes = uint32(max(e.request.ResponseBudget()*frame.readCount/len(e.tasks), 1))
+		request.MaxResponseBytes = uint32(max(e.request.ResponseBudget()*int(frame.ReadCount)/len(e.tasks), 1))
 		if !e.sendQuorumFrameLocked(now, frame, request) {
 			e.endQuorumFrameLocked(frame)
 			e.recordAnswersLocked(now, frame, nil, 0)
@@ -157,7 +118,7 @@ func (e *execution) sendPlanLocked(now time.Time, plan *readPlan) {
 
 func (e *execution) sendQuorumFrameLocked(now time.Time, frame *quorumFrame, request *wire.Request) bool {
 	node := frame.node
-	if request.ConcurrencyReport = nil; frame.readCount > 0 {
+	if request.ConcurrencyReport = nil; frame.ReadCount > 0 {
 		if frame.isWaiting = e.resources.reservation.TryWaitFor(&node.waiting); !frame.isWaiting {
 			return false
 		}
@@ -223,97 +184,80 @@ func (e *execution) handleQuorumResponse(frame *quorumFrame, payload []byte, err
 func (e *execution) recordAnswersLocked(now time.Time, frame *quorumFrame, response *wire.Response, payloadBytes int) (isRetained, hasReleased bool) {
 	// A node of a release without quorum reads ignores the query, and so never counts.
 	evidence, results := response.GetReadEvidence(), response.GetResults()
-	isComplete := len(evidence) == len(frame.parts) && len(results) == frame.readCount
-	if isComplete && slices.ContainsFunc(frame.parts, func(part framePart) bool { return part.hasReads && !part.group.isOver }) {
+	isComplete := len(evidence) == len(frame.Parts) && len(results) == int(frame.ReadCount)
+	if isComplete && slices.ContainsFunc(frame.Parts, func(part readplan.Part) bool { return part.HasReads && !part.Attempt.IsOver }) {
 		isRetained = e.retainAnswersLocked(now, frame, payloadBytes)
 	}
-	for position, part := range frame.parts {
-		group, answer := part.group, readAnswer{}
+	for position, part := range frame.Parts {
+		attempt, answer := part.Attempt, readplan.Answer{}
 		if isComplete {
-			answer.evidence = evidence[position]
+			answer.Evidence = evidence[position]
 		}
-		if group.awaitedCount--; part.hasReads {
-			group.awaitedDataCount--
+		if part.HasReads && isComplete {
+			answer.Results, results = results[:len(attempt.TaskIndexes)], results[len(attempt.TaskIndexes):]
 		}
-		if part.hasReads && isComplete {
-			answer.results, results = results[:len(group.taskIndexes)], results[len(group.taskIndexes):]
-		}
-		if group.isOver {
+		if attempt.IsOver {
 			continue
 		}
-		if !answer.evidence.IsQuorumReplica() {
+		if !answer.Evidence.IsQuorumReplica() {
 			frame.node.timing.startAvoidance(now.Sub(e.gateway.startedAt))
 		}
-		if !isRetained || answer.evidence.GetDataIndex() == 0 || slices.ContainsFunc(answer.results, group.needsLeaderPath) {
-			answer.results = nil
+		if !isRetained {
+			answer.Results = nil
 		}
-		if part.hasReads && answer.results == nil {
+		if part.RecordAnswer(answer) {
 			// A follower that had deferred the entries is applying them now.
 			e.scheduleCheckLocked(now.Add(minHedgeBackoff << e.quorum.hedgeCount))
 		}
-		group.answers = append(group.answers, answer)
-		hasReleased = e.judgeGroupLocked(now, group) || hasReleased
+		hasReleased = e.judgeAttemptLocked(now, attempt) || hasReleased
 	}
 	return isRetained, hasReleased
 }
 
-// needsLeaderPath accepts a refusal only from the leader of a first attempt, because another attempt may be served.
-func (g *readGroup) needsLeaderPath(result *wire.Result) bool {
-	return result.Code == wire.CodeNotLeader || result.Code == wire.CodeDeadlineExceeded || result.Code.IsRefusal() && (g.leader == nil || !g.isHolder)
-}
-
-// findProvenResults returns the results that the answers so far prove current, or nil.
-func (e *execution) findProvenResults(group *readGroup) []*wire.Result {
-	for _, first := range group.answers {
-		for _, second := range group.answers {
-			if group.snapshot != nil && wire.ProvesCurrent(group.snapshot.evidence, first.evidence, second.evidence) {
-				return e.readSnapshotLocked(group)
-			}
-			if first.results != nil && wire.ProvesCurrent(first.evidence, first.evidence, second.evidence) {
-				if first.evidence.LeaderTerm != 0 {
-					group.kind = readKindLeader
-				}
-				return first.results
-			}
-		}
+// findProvenResultsLocked returns the results that the answers so far prove current, or nil.
+func (e *execution) findProvenResultsLocked(attempt *readplan.Attempt) []*wire.Result {
+	proof, answer := attempt.FindProof()
+	if proof == readplan.ProofSnapshot {
+		return e.readSnapshotLocked(attempt)
 	}
-	return nil
+	if answer.Evidence.GetLeaderTerm() != 0 {
+		attempt.Source = readplan.SourceLeader
+	}
+	return answer.Results
 }
 
-// judgeGroupLocked ends the group if it has succeeded or no longer can, and reports whether that released tasks.
-func (e *execution) judgeGroupLocked(now time.Time, group *readGroup) (hasReleased bool) {
-	if slices.ContainsFunc(group.taskIndexes, func(index int32) bool { return e.results[index] != nil || e.tasks[index].isResized }) {
-		group.isOver = true
+// judgeAttemptLocked ends the attempt if it has succeeded or no longer can, and reports whether that released tasks.
+func (e *execution) judgeAttemptLocked(now time.Time, attempt *readplan.Attempt) (hasReleased bool) {
+	if slices.ContainsFunc(attempt.TaskIndexes, func(index int32) bool { return e.results[index] != nil || e.tasks[index].isResized }) {
+		attempt.IsOver = true
 		return false
 	}
-	if results := e.findProvenResults(group); results != nil {
-		group.isOver = true
-		e.releaseLocked(group)
-		e.decideLargeReadsLocked(now, group.taskIndexes, results)
+	if results := e.findProvenResultsLocked(attempt); results != nil {
+		attempt.IsOver = true
+		e.releaseLocked(attempt)
+		e.decideLargeReadsLocked(now, attempt.TaskIndexes, results)
 		refusedCount, unserved := 0, batchorder.ReadOrder{Operations: e.request.Operations}
-		for position, index := range group.taskIndexes {
+		for position, index := range attempt.TaskIndexes {
 			hasReleased = e.endOtherAttemptsLocked(&e.tasks[index]) || hasReleased
 			result := cmp.Or(unserved.FindCause(int(index)), results[position])
 			hasReleased = e.applyResultLocked(now, int(index), result, &unserved, &refusedCount) || hasReleased
 		}
 		e.countRefusals(causeStorage, refusedCount)
-		if group.kind == readKindLeader {
-			e.gateway.outages.recordSuccess(group.route.ShardID)
+		if attempt.Source == readplan.SourceLeader {
+			e.gateway.outages.recordSuccess(attempt.Route.ShardID)
 		}
-		e.gateway.metrics.quorumReads[group.kind].served.Add(float64(len(results)))
+		e.gateway.metrics.quorumReads[attempt.Source].served.Add(float64(len(results)))
 		return hasReleased
 	}
-	mayGetData := group.snapshot != nil || group.awaitedDataCount > 0 ||
-		slices.ContainsFunc(group.answers, func(answer readAnswer) bool { return answer.results != nil })
-	if mayGetData && group.awaitedCount > 0 {
+	if attempt.MaySucceed() {
 		return false
 	}
-	group.isOver = true
-	e.gateway.metrics.quorumReads[group.kind].unproven.Add(float64(len(group.taskIndexes)))
-	if group.snapshot != nil {
-		group.snapshot.discard(now.Sub(e.gateway.startedAt))
+	attempt.IsOver = true
+	e.gateway.metrics.quorumReads[attempt.Source].unproven.Add(float64(len(attempt.TaskIndexes)))
+	if attempt.Snapshot != nil {
+		attempt.Snapshot.(*partitionCacheEntry).discard(now.Sub(e.gateway.startedAt))
 	}
-	return e.releaseLocked(group)
+	return e.releaseLocked(attempt)
 }
 
 // endOtherAttemptsLocked reports whether it has released tasks.
@@ -344,10 +288,10 @@ func (e *execution) retainAnswersLocked(now time.Time, frame *quorumFrame, paylo
 // endHeldReadsLocked gives failure to the first attempts whose data frame asked for, because the leader's path would only
 // repeat it. It returns the number of their reads.
 func (e *execution) endHeldReadsLocked(frame *quorumFrame, failure *wire.Result) (readCount int) {
-	for _, part := range frame.parts {
-		if group := part.group; part.hasReads && group.leader != nil && e.releaseLocked(group) {
-			group.isOver, readCount = true, readCount+len(group.taskIndexes)
-			for _, index := range group.taskIndexes {
+	for _, part := range frame.Parts {
+		if attempt := part.Attempt; part.HasReads && attempt.LeaderID != 0 && e.releaseLocked(attempt) {
+			attempt.IsOver, readCount = true, readCount+len(attempt.TaskIndexes)
+			for _, index := range attempt.TaskIndexes {
 				e.setResultLocked(int(index), failure)
 			}
 		}

@@ -1,12 +1,10 @@
 package gateway
 
 import (
-	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/topology"
+	"github.com/kiwave/kvgate/internal/gateway/readplan"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -33,17 +31,35 @@ type ReadConfig struct {
 	HotPartitions HotPartitionPolicy
 }
 
-// readPlan collects the frames of one attempt, one for each node.
-type readPlan struct {
-	view        *view
-	age         time.Duration
-	zone        string
-	namespaceID uint32
-	frames      []*quorumFrame
+type readPlan = readplan.Plan[clusterSample]
+
+// clusterSample implements readplan.Cluster with a view at the gateway's age.
+type clusterSample struct {
+	view *view
+	age  time.Duration
+	zone string
+}
+
+func (c clusterSample) ListReplicas(shardID uint64) []int32 { return c.view.replicaNodes[shardID] }
+func (c clusterSample) FindNode(nodeID uint64) int32        { return c.view.findNode(nodeID) }
+func (c clusterSample) IsConnected(nodeIndex int32) bool {
+	return c.view.nodes[nodeIndex].channel.Ready()
+}
+func (c clusterSample) IsUnreachable(nodeIndex int32) bool {
+	return c.view.isUnreachable(c.age, nodeIndex)
+}
+func (c clusterSample) IsAvailable(nodeIndex int32) bool {
+	return c.view.nodes[nodeIndex].isAvailable(c.age)
+}
+
+func (c clusterSample) GetRank(nodeIndex int32) readplan.Rank {
+	node := c.view.nodes[nodeIndex]
+	return readplan.Rank{LateAt: node.timing.lateAt.Load(), IsShedding: node.report.Load() != nil, IsSameZone: node.zone == c.zone}
 }
 
 func (e *execution) newReadPlan(now time.Time) readPlan {
-	return readPlan{view: e.gateway.view.Load(), age: now.Sub(e.gateway.startedAt), zone: e.gateway.config.Zone, namespaceID: e.namespaceID}
+	g := e.gateway
+	return readPlan{Cluster: clusterSample{view: g.view.Load(), age: now.Sub(g.startedAt), zone: g.config.Zone}}
 }
 
 // startQuorumReadsLocked holds the reads that a hot partition or a pair of replicas should answer first.
@@ -64,194 +80,96 @@ func (e *execution) startQuorumReadsLocked(now time.Time) {
 		return
 	}
 	plan := e.newReadPlan(now)
-	var cached []*readGroup
+	var cached []*readplan.Attempt
 	for _, partition := range hotPartitions {
-		if group := e.groupCachedReadsLocked(now, &plan, partition); group != nil {
-			cached = append(cached, group)
-			e.holdLocked(group)
+		if attempt := e.groupCachedReadsLocked(now, &plan, partition); attempt != nil {
+			cached = append(cached, attempt)
+			e.holdLocked(attempt)
 		}
 	}
-	groups := slices.DeleteFunc(e.groupReadsLocked(plan.view, func(task *task) bool { return task.holder == nil }), func(group *readGroup) bool {
-		return plan.addLeaderlessAttempt(e, now, group)
+	attempts := e.groupReadsLocked(plan.Cluster.view, func(task *task) bool { return task.state == readplan.TaskUnsent })
+	attempts = slices.DeleteFunc(attempts, func(attempt *readplan.Attempt) bool {
+		return e.addLeaderlessAttemptLocked(now, &plan, attempt)
 	})
 	if mayPair {
-		plan.addFirstAttempts(e, groups)
+		e.addFirstAttemptsLocked(&plan, attempts)
 	}
-	// A node describes the data of a shard in the first evidence of that shard, so these come last.
-	for _, group := range cached {
-		if !plan.addValidation(group) {
-			e.releaseLocked(group)
+	for _, attempt := range cached {
+		if !plan.AddValidation(attempt) {
+			e.releaseLocked(attempt)
 		}
 	}
 	e.sendPlanLocked(now, &plan)
 }
 
 // groupReadsLocked groups by shard the unfinished tasks that isSelected accepts.
-func (e *execution) groupReadsLocked(view *view, isSelected func(*task) bool) (groups []*readGroup) {
-	var group *readGroup
+func (e *execution) groupReadsLocked(view *view, isSelected func(*task) bool) (attempts []*readplan.Attempt) {
+	var attempt *readplan.Attempt
 	for index := range e.tasks {
 		task := &e.tasks[index]
-		if e.results[index] != nil || !isSelected(task) {
+		if task.state == readplan.TaskFinished || !isSelected(task) {
 			continue
 		}
-		if group == nil || task.hash < group.route.First || task.hash > group.route.Last {
+		if attempt == nil || task.hash < attempt.Route.First || task.hash > attempt.Route.Last {
 			route := view.table.FindRoute(task.hash)
-			position := slices.IndexFunc(groups, func(other *readGroup) bool { return other.route.ShardID == route.ShardID })
+			position := slices.IndexFunc(attempts, func(other *readplan.Attempt) bool { return other.Route.ShardID == route.ShardID })
 			if position < 0 {
-				position, groups = len(groups), append(groups, &readGroup{route: route})
+				position, attempts = len(attempts), append(attempts, &readplan.Attempt{Route: route})
 			}
-			group = groups[position]
+			attempt = attempts[position]
 		}
-		group.taskIndexes = append(group.taskIndexes, int32(index))
+		attempt.TaskIndexes = append(attempt.TaskIndexes, int32(index))
 	}
-	return groups
+	return attempts
 }
 
-// addLeaderlessAttempt holds a group of reads whose shard is in a long outage, and reports whether it did. The leader's path
-// would refuse them at once, but two voters can prove data current although they can commit nothing.
-func (p *readPlan) addLeaderlessAttempt(e *execution, now time.Time, group *readGroup) bool {
-	known, isInOutage := e.gateway.outages.load()[group.route.ShardID]
-	group.isLeaderless = isInOutage && known.term >= group.route.Term && now.Sub(known.startedAt) >= e.gateway.config.MaxParkTime ||
-		p.view.isUnreachable(p.age, p.view.findNode(group.route.LeaderNodeID))
+// addLeaderlessAttemptLocked holds an attempt whose shard is in a long outage, and reports whether it did. The leader's path
+// would refuse its reads at once, but two voters can prove data current although they can commit nothing.
+func (e *execution) addLeaderlessAttemptLocked(now time.Time, plan *readPlan, attempt *readplan.Attempt) bool {
+	known, isInOutage := e.gateway.outages.load()[attempt.Route.ShardID]
+	isLeaderless := isInOutage && known.term >= attempt.Route.Term && now.Sub(known.startedAt) >= e.gateway.config.MaxParkTime ||
+		plan.Cluster.IsUnreachable(plan.Cluster.FindNode(attempt.Route.LeaderNodeID))
 	isLeaderOnly := func(index int32) bool { return e.tasks[index].isLeaderOnly }
-	if !group.isLeaderless || slices.ContainsFunc(group.taskIndexes, isLeaderOnly) || !p.addEveryReplica(e, group, true) {
-		group.isLeaderless = false
+	if !isLeaderless || slices.ContainsFunc(attempt.TaskIndexes, isLeaderOnly) || !e.addEveryReplicaLocked(plan, attempt, true) {
 		return false
 	}
-	e.holdLocked(group)
+	attempt.IsLeaderless = true
+	e.holdLocked(attempt)
 	return true
 }
 
-// addFirstAttempts holds the groups whose reads go to a pair of replicas. All leaders are added first, so that
-// the quorum replicas can be chosen among the nodes that get a frame anyway.
-func (p *readPlan) addFirstAttempts(e *execution, groups []*readGroup) {
-	for _, group := range groups {
-		if p.addData(e, group) {
-			e.holdLocked(group)
+// addFirstAttemptsLocked holds the attempts whose reads go to a pair of replicas.
+func (e *execution) addFirstAttemptsLocked(plan *readPlan, attempts []*readplan.Attempt) {
+	for _, attempt := range attempts {
+		if e.addDataLocked(plan, attempt) {
+			e.holdLocked(attempt)
 		}
 	}
-	for _, group := range groups {
-		if group.leader == nil {
-			continue
-		}
-		// If the last quorum replica has just become unavailable, the leader's answer proves nothing and releases the group.
-		if replica := p.selectQuorumReplica(group.route, group.leader); replica != nil {
-			p.addPart(replica, group, false)
+	for _, attempt := range attempts {
+		if attempt.LeaderID != 0 {
+			plan.AddQuorumReplica(attempt)
 		}
 	}
 }
 
-// addData reports whether it has asked for the data of a first attempt.
-func (p *readPlan) addData(e *execution, group *readGroup) bool {
+// addDataLocked reports whether it has asked for the data of a first attempt.
+func (e *execution) addDataLocked(plan *readPlan, attempt *readplan.Attempt) bool {
 	if e.gateway.config.Reads.Path == ReadPathFollowers {
-		return p.addEveryReplica(e, group, false)
+		return e.addEveryReplicaLocked(plan, attempt, false)
 	}
-	leaderIndex := p.view.findNode(group.route.LeaderNodeID)
-	if leaderIndex == noNode {
+	plan.Cluster.probeLateReplicas(attempt.Route.ShardID, e.namespaceID)
+	return plan.AddLeaderData(attempt)
+}
+
+// addEveryReplicaLocked is readplan.Plan.AddEveryReplica with the touch hashes of the attempt's reads.
+func (e *execution) addEveryReplicaLocked(plan *readPlan, attempt *readplan.Attempt, includesLeaderData bool) bool {
+	if !plan.AddEveryReplica(attempt, includesLeaderData) {
 		return false
 	}
-	p.probeLateReplicas(group.route.ShardID)
-	isQuorumReplica := func(nodeIndex int32) bool {
-		return nodeIndex != leaderIndex && p.view.nodes[nodeIndex].isAvailable(p.age)
+	for _, index := range attempt.TaskIndexes {
+		attempt.TouchHashes = wire.AppendReadHashes(attempt.TouchHashes, e.tasks[index].operation)
 	}
-	if !p.view.nodes[leaderIndex].isAvailable(p.age) || !slices.ContainsFunc(p.view.replicaNodes[group.route.ShardID], isQuorumReplica) {
-		return false
-	}
-	group.kind, group.leader = readKindLeader, p.view.nodes[leaderIndex]
-	p.addPart(group.leader, group, true)
+	slices.Sort(attempt.TouchHashes)
+	attempt.TouchHashes = slices.Compact(attempt.TouchHashes)
 	return true
-}
-
-// addEveryQuorumReplica asks all followers for the evidence that the group's first quorum replica has not given.
-func (p *readPlan) addEveryQuorumReplica(group *readGroup) {
-	for _, nodeIndex := range p.view.replicaNodes[group.route.ShardID] {
-		if node := p.view.nodes[nodeIndex]; node != group.leader && node.channel.Ready() {
-			p.addPart(node, group, false)
-		}
-	}
-}
-
-// addEveryReplica makes any two replicas that answer suffice. On the leader's path a late leader may be waiting
-// for a follower's confirmation, so a hedge of that path sets includesLeaderData.
-func (p *readPlan) addEveryReplica(e *execution, group *readGroup, includesLeaderData bool) bool {
-	var nodes []*storageNode
-	for _, nodeIndex := range p.view.replicaNodes[group.route.ShardID] {
-		if node := p.view.nodes[nodeIndex]; node.channel.Ready() && !p.view.isUnreachable(p.age, nodeIndex) {
-			nodes = append(nodes, node)
-		}
-	}
-	if len(nodes) < 2 {
-		return false
-	}
-	group.kind = readKindFollower
-	for _, index := range group.taskIndexes {
-		group.touchHashes = wire.AppendReadHashes(group.touchHashes, e.tasks[index].operation)
-	}
-	slices.Sort(group.touchHashes)
-	group.touchHashes = slices.Compact(group.touchHashes)
-	for _, node := range nodes {
-		p.addPart(node, group, includesLeaderData || node.id != group.route.LeaderNodeID)
-	}
-	return true
-}
-
-// addValidation asks any two replicas about the group's snapshot.
-func (p *readPlan) addValidation(group *readGroup) bool {
-	first := p.selectQuorumReplica(group.route, nil)
-	second := p.selectQuorumReplica(group.route, first)
-	if second == nil {
-		return false
-	}
-	p.addPart(first, group, false)
-	p.addPart(second, group, false)
-	return true
-}
-
-// selectQuorumReplica returns an available replica's node other than excluded, or nil. A node that was late comes last,
-// unless it gets a frame anyway. Under saturation every node is late now and then, so lateness excludes none. Among
-// equals it prefers a node that sheds no load, then one that gets a frame anyway, then one in the gateway's zone.
-func (p *readPlan) selectQuorumReplica(route *topology.Route, excluded *storageNode) (best *storageNode) {
-	replicas, bestScore, bestLateAt := p.view.replicaNodes[route.ShardID], -1, int64(math.MaxInt64)
-	start := rand.IntN(max(len(replicas), 1))
-	for offset := range replicas {
-		node, score := p.view.nodes[replicas[(start+offset)%len(replicas)]], 0
-		if node == excluded || !node.isAvailable(p.age) {
-			continue
-		}
-		hasFrame, lateAt := p.findFrame(node) != nil, int64(0)
-		if !hasFrame {
-			lateAt = node.timing.lateAt.Load()
-		}
-		for _, isPreferred := range [...]bool{node.report.Load() == nil, hasFrame, node.zone == p.zone} {
-			if score *= 2; isPreferred {
-				score++
-			}
-		}
-		if lateAt < bestLateAt || lateAt == bestLateAt && score > bestScore {
-			best, bestScore, bestLateAt = node, score, lateAt
-		}
-	}
-	return best
-}
-
-func (p *readPlan) findFrame(node *storageNode) *quorumFrame {
-	for _, frame := range p.frames {
-		if frame.node == node {
-			return frame
-		}
-	}
-	return nil
-}
-
-func (p *readPlan) addPart(node *storageNode, group *readGroup, hasReads bool) {
-	frame := p.findFrame(node)
-	if frame == nil {
-		frame = &quorumFrame{node: node, hedgeDelay: p.view.getShardHedgeDelay(group.route.ShardID)}
-		p.frames = append(p.frames, frame)
-	}
-	frame.parts = append(frame.parts, framePart{group, hasReads})
-	if group.awaitedCount++; hasReads {
-		group.awaitedDataCount++
-		frame.readCount += len(group.taskIndexes)
-	}
 }

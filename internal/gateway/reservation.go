@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/batchorder"
+	"github.com/kiwave/kvgate/internal/gateway/readplan"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -104,11 +105,11 @@ func (e *execution) resizeReadLocked(now time.Time, index int, refusal *wire.Res
 		return false
 	}
 	task.isResized, task.route, e.resources.hasReservedReads = true, nil, true
-	task.isPaced = isLarge && !e.gateway.largeReads.TryStart(now, e.resources.tenant, float64(sizeBytes))
-	if !task.isPaced {
+	if !isLarge || e.gateway.largeReads.TryStart(now, e.resources.tenant, float64(sizeBytes)) {
 		task.reservedBytes = int32(sizeBytes)
 		return true
 	}
+	task.state = readplan.TaskPaced
 	// A waiting read holds no memory, so only the wait limits the queue.
 	e.resources.resultCharge.Add(-sizeBytes)
 	work := quota.Work{
@@ -163,7 +164,7 @@ func (e *execution) resumeRead(index, sizeBytes int, mayStart bool) {
 	now := time.Now()
 	if !e.finished && e.results[index] == nil {
 		task := &e.tasks[index]
-		task.isPaced = false
+		task.state.Leave(readplan.TaskPaced)
 		switch {
 		case !mayStart:
 			e.refuseReadLocked(index, newPacingRefusal(quota.MaxAcceptedWait))

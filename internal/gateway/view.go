@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/gateway/readplan"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -14,7 +15,7 @@ import (
 )
 
 // noNode is the node index of a node that the view does not have.
-const noNode int32 = -1
+const noNode = readplan.NoNode
 
 // storageNode is the gateway's state for one identity at one address. Views share it.
 type storageNode struct {

@@ -7,6 +7,7 @@ import (
 )
 
 const (
+	attemptPath    = "internal/gateway/readplan/attempt.go"
 	evidencePath   = "internal/wire/read_evidence.go"
 	quorumReadPath = "internal/storage/replica/read_evidence.go"
 	touchTablePath = "internal/storage/replica/touch_table.go"
@@ -21,10 +22,11 @@ var quorumReadMutations = []mutation{
 		evidencePath, "max(first.TouchIndex, second.TouchIndex)", "first.TouchIndex",
 	}}},
 	{"read_from_follower_without_witness", staleReadPromises, []substitution{{
-		"internal/gateway/quorum_read.go", "first.results != nil && wire.ProvesCurrent(first.evidence, first.evidence, second.evidence)", "first.results != nil",
+		attemptPath, "first.Results != nil && wire.ProvesCurrent(first.Evidence, first.Evidence, second.Evidence)", "first.Results != nil",
 	}}},
 	{"serve_snapshot_without_validation", staleReadPromises, []substitution{{
-		"internal/gateway/quorum_read.go", "group.snapshot != nil && wire.ProvesCurrent(group.snapshot.evidence, first.evidence, second.evidence)", "group.snapshot != nil",
+		attemptPath, "a.Snapshot != nil && wire.ProvesCurrent(a.Snapshot.GetEvidence(), first.Evidence, second.Evidence)",
+		"a.Snapshot != nil",
 	}}},
 }
 
