@@ -23,6 +23,8 @@ func TestBufferedWriteDoesNotOverwriteInstalledSnapshot(t *testing.T) {
 	leader, follower := newFixture(t), newFixture(t)
 	for _, f := range []*fixture{leader, follower} {
 		f.apply()
+		// Otherwise the installation would drain the buffer as a side effect of its first flush of the format version.
+		requireNoError(t, f.store.persistFormatVersion(f.shard.State()))
 		f.apply(newPut("user", "key", "old"))
 	}
 	leader.apply(newPut("user", "key", "new"))
