@@ -2207,9 +2207,11 @@ type ReplicaReport struct {
 	// Leader: the followers that need a snapshot.
 	Snapshots []*SnapshotProgress `protobuf:"bytes,80,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	// The applied entry version. An earlier release leaves it at 0.
-	EntryVersion  uint32 `protobuf:"varint,220,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EntryVersion uint32 `protobuf:"varint,220,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
+	// The replica is the target of a move, and its node has just refused its snapshot for lack of space.
+	SnapshotLacksSpace bool `protobuf:"varint,380,opt,name=snapshot_lacks_space,json=snapshotLacksSpace,proto3" json:"snapshot_lacks_space,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -2401,6 +2403,13 @@ func (x *ReplicaReport) GetEntryVersion() uint32 {
 		return x.EntryVersion
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetSnapshotLacksSpace() bool {
+	if x != nil {
+		return x.SnapshotLacksSpace
+	}
+	return false
 }
 
 // SnapshotProgress covers a leader's attempts to send a snapshot to one follower.
@@ -4570,7 +4579,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0enever_answered\x18\x04 \x01(\bR\rneverAnswered\x12\"\n" +
 	"\rcrash_loop_ms\x18\x05 \x01(\x04R\vcrashLoopMs\x12*\n" +
 	"\x11clock_conflict_ms\x18\x06 \x01(\x12R\x0fclockConflictMs\x12G\n" +
-	"\x12reported_condition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\x11reportedCondition\"\xa1\a\n" +
+	"\x12reported_condition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\x11reportedCondition\"\xd4\a\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -4598,7 +4607,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x05usage\x18\x19 \x01(\v2\x15.kvgate.v1.ShardUsageR\x05usage\x12A\n" +
 	"\x0frefusal_reasons\x182 \x03(\x0e2\x18.kvgate.v1.RefusalReasonR\x0erefusalReasons\x129\n" +
 	"\tsnapshots\x18P \x03(\v2\x1b.kvgate.v1.SnapshotProgressR\tsnapshots\x12$\n" +
-	"\rentry_version\x18\xdc\x01 \x01(\rR\fentryVersion\"\xe7\x01\n" +
+	"\rentry_version\x18\xdc\x01 \x01(\rR\fentryVersion\x121\n" +
+	"\x14snapshot_lacks_space\x18\xfc\x02 \x01(\bR\x12snapshotLacksSpace\"\xe7\x01\n" +
 	"\x10SnapshotProgress\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12$\n" +

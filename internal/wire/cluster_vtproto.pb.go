@@ -718,6 +718,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.Corrupt = m.Corrupt
 	r.Usage = m.Usage.CloneVT()
 	r.EntryVersion = m.EntryVersion
+	r.SnapshotLacksSpace = m.SnapshotLacksSpace
 	if rhs := m.AwaitedNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2673,6 +2674,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		}
 	}
 	if this.EntryVersion != that.EntryVersion {
+		return false
+	}
+	if this.SnapshotLacksSpace != that.SnapshotLacksSpace {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5777,6 +5781,18 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SnapshotLacksSpace {
+		i--
+		if m.SnapshotLacksSpace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.EntryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntryVersion))
 		i--
@@ -8627,6 +8643,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	}
 	if m.EntryVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EntryVersion))
+	}
+	if m.SnapshotLacksSpace {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14348,6 +14367,26 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 380:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotLacksSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SnapshotLacksSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23348,6 +23387,26 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 380:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotLacksSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SnapshotLacksSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
