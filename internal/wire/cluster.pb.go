@@ -1883,6 +1883,8 @@ type NodeReport struct {
 	DrainedGatewayAddresses []string `protobuf:"bytes,70,rep,name=drained_gateway_addresses,json=drainedGatewayAddresses,proto3" json:"drained_gateway_addresses,omitempty"`
 	// The file system error of a recent incoming snapshot, unless a later one was installed.
 	SnapshotError string `protobuf:"bytes,80,opt,name=snapshot_error,json=snapshotError,proto3" json:"snapshot_error,omitempty"`
+	// The shards whose move to this node has recently ended with ReplicaReport.snapshot_lacks_space.
+	RefusedShardIds []uint64 `protobuf:"varint,381,rep,packed,name=refused_shard_ids,json=refusedShardIds,proto3" json:"refused_shard_ids,omitempty"`
 	// The disk has no room for log entries, or takes no new file.
 	DiskExhausted bool `protobuf:"varint,81,opt,name=disk_exhausted,json=diskExhausted,proto3" json:"disk_exhausted,omitempty"`
 	// The wall clock, in Unix milliseconds. An earlier release leaves it 0.
@@ -2036,6 +2038,13 @@ func (x *NodeReport) GetSnapshotError() string {
 		return x.SnapshotError
 	}
 	return ""
+}
+
+func (x *NodeReport) GetRefusedShardIds() []uint64 {
+	if x != nil {
+		return x.RefusedShardIds
+	}
+	return nil
 }
 
 func (x *NodeReport) GetDiskExhausted() bool {
@@ -4545,7 +4554,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\atime_ms\x18( \x01(\x04R\x06timeMs\x12,\n" +
 	"\x12suspected_node_ids\x18< \x03(\x06R\x10suspectedNodeIds\"G\n" +
 	"\x11NodeReportRequest\x122\n" +
-	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\xe1\x06\n" +
+	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\x8e\a\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12 \n" +
@@ -4565,7 +4574,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x11max_entry_version\x18( \x01(\rR\x0fmaxEntryVersion\x126\n" +
 	"\tcondition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\x12:\n" +
 	"\x19drained_gateway_addresses\x18F \x03(\tR\x17drainedGatewayAddresses\x12%\n" +
-	"\x0esnapshot_error\x18P \x01(\tR\rsnapshotError\x12%\n" +
+	"\x0esnapshot_error\x18P \x01(\tR\rsnapshotError\x12+\n" +
+	"\x11refused_shard_ids\x18\xfd\x02 \x03(\x04R\x0frefusedShardIds\x12%\n" +
 	"\x0edisk_exhausted\x18Q \x01(\bR\rdiskExhausted\x12\x17\n" +
 	"\atime_ms\x18R \x01(\x03R\x06timeMs\x12,\n" +
 	"\x12disk_reserve_bytes\x18S \x01(\x04R\x10diskReserveBytes\x120\n" +
