@@ -74,6 +74,25 @@ Level 0 is compacted at five sublevels, so two memtables were a wrong guess. The
 which is what the reserve is for. The status then shows its shards as under-replicated, in 40 of 300 samples of the last row. That row needed 50 MiB, which
 the former margin of 37 MiB did not cover either.
 
+## Wrong estimates
+
+`TestMovesEndWithInexactSizes` gives each shard a size error of up to half a reserve. With nodes that report a growth of 28/75 of the reserve, 1,000 seeds showed two defects.
+
+| Symptom | Seeds | Cause | Fix |
+| --- | --- | --- | --- |
+| A move filled its target | 13, the first at seed 44 | The error exceeded the growth. A real node then dropped the transfer at its reserve, and the leader sent it again | The receiver ends a move once less than its reserve and its growth is free, and reports that. A repair may still use the growth |
+| One shard moved 94 to 140 times a minute | 5 | It took its target past 85%, or past the 75% of a started move. Once it had left, the estimate fitted again | The controller remembers the node, until that has half a reserve more than the removal freed |
+
+A larger margin in the planner was rejected: it is the rule that [cost shards their zones](bugs/overestimated-size-costs-a-zone.md), and no margin covers every error.
+The doubling wait alone, from 3 s, would copy a shard ten times before it reached 30 minutes, and each retry cancels the move to the second best node.
+The first version remembered only nodes above 85%, and 3 of 2,000 seeds still repeated a move. A node above 75% now blocks only the moves of ranks 8 and 9, so that no shard waits for its zone.
+2,000 seeds pass with and without a reported growth. `sim.TestMoveThatDoesNotFitLeavesItsTargetSpaceToGrow` has the real receiver.
+
+## Slow recoveries in the simulation
+
+Seeds 57 and 69 take 16 to 20 s to report full replication. Their faults restart one node three times within 20 s, which is a [crash loop](bugs/crash-loop-is-never-replaced.md).
+That node's shards count as under-replicated until its process has run twice as long as the longest earlier one, and they serve meanwhile. Placement has no part in the delay, and nothing was changed.
+
 ## What did not work
 
 Growth from 6 to 60 nodes in one step leaves some node with 19 to 24 peers under the old planner, by seed, and 17 to 25 under this one.

@@ -10,14 +10,6 @@ import (
 
 type replicaKey struct{ shardID, replicaID uint64 }
 
-type moveKey struct{ shardID, targetNodeID uint64 }
-
-// A failedMove is not repeated before retryAt. Its backoff doubles with every failure.
-type failedMove struct {
-	backoff time.Duration
-	retryAt time.Time
-}
-
 type nodeHistory struct {
 	// incarnation is that of the last report.
 	incarnation uint64
@@ -55,8 +47,7 @@ type History struct {
 	clusterOutageAt time.Time
 	checksums       checksumSchedule
 	load            loadHistory
-	// failedMoves has the moves that ended on a full disk or at a cut link, which no report may show once the learner is gone.
-	failedMoves map[moveKey]failedMove
+	returnDelays    returnDelays
 	// splitAt is the time of the last round that planned a split.
 	splitAt time.Time
 }
@@ -70,7 +61,7 @@ func NewHistory(policy Policy) *History {
 		transfers:       map[uint64]leadershipTransfer{},
 		zoneOutageAt:    map[string]time.Time{},
 		load:            loadHistory{shards: map[uint64]*shardLoad{}},
-		failedMoves:     map[moveKey]failedMove{},
+		returnDelays:    returnDelays{},
 	}
 }
 
@@ -80,9 +71,7 @@ func (h *History) ObserveView(view *ClusterView, now time.Time) []ChecksumMismat
 	h.observeOutages(view, now)
 	h.observeLearners(view, now)
 	h.observeLaggingVoters(view, now)
-	maps.DeleteFunc(h.failedMoves, func(_ moveKey, failed failedMove) bool {
-		return hasLasted(failed.retryAt, h.policy.LearnerTimeout, now)
-	})
+	h.returnDelays.deleteExpired(now, h.policy)
 	h.load.observeView(view, now)
 	maps.DeleteFunc(h.transfers, func(_ uint64, transfer leadershipTransfer) bool {
 		return now.Sub(transfer.requestedAt) >= h.policy.StableDelay
@@ -125,10 +114,8 @@ func (h *History) RecordSteps(steps []Step, now time.Time) {
 			h.transfers[planned.Request.ShardId] = leadershipTransfer{targetNodeID: planned.Subject.Id, requestedAt: now}
 		case planned.Request.GetSplitShard() != nil:
 			h.splitAt = now
-		case planned.endsFailedMove:
-			key := moveKey{planned.Request.ShardId, planned.Subject.Id}
-			backoff := min(max(2*h.failedMoves[key].backoff, h.policy.StableDelay), h.policy.LearnerTimeout)
-			h.failedMoves[key] = failedMove{backoff, now.Add(backoff)}
+		case planned.returnDelay != nil:
+			h.returnDelays.addDelay(planned.Request.ShardId, planned.Subject.Id, *planned.returnDelay, now, h.policy)
 		}
 	}
 }

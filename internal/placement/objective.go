@@ -38,7 +38,7 @@ const (
 	fullDisks
 	// targetIsNoSuccessor keeps the shards of a replaced disk on their machine.
 	targetIsNoSuccessor
-	// targetIsCrowded is 1 if the target would be above maxBalancedDiskPercent.
+	// targetIsCrowded is 1 if the target would be above maxBalancedDiskPercent, or recently was with this shard.
 	targetIsCrowded
 	// overusedDisks are above maxDiskPercent.
 	overusedDisks
@@ -114,7 +114,8 @@ func (p *planner) scoreMove(shard *shardPlan, source, target *nodePlan, isStarte
 	mayBeFull := source != nil && source.staysFull && !target.hasKnownSpace()
 	m.score[targetLacksMargin] = toInt(mayBeFull || target.lacksMargin(shard.sizeBytes))
 	m.score[targetIsNoSuccessor] = toInt(shard.successor != nil && target != shard.successor)
-	m.score[targetIsCrowded] = toInt(target.exceedsShare(target.voterBytes+shard.dataBytes, maxBalancedDiskPercent))
+	m.score[targetIsCrowded] = toInt(target.exceedsShare(target.voterBytes+shard.dataBytes, maxBalancedDiskPercent) ||
+		!shard.returnDelays[target.Id].hasEnded(target, p.now))
 	return m
 }
 

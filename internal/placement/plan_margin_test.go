@@ -21,12 +21,14 @@ type diskModel struct {
 	// actualBytes has the size of each shard, by index.
 	actualBytes []int
 	// fullRoundCount counts the rounds in which a disk was full.
-	fullRoundCount int
+	fullRoundCount    int
+	installedReplicas map[*clustermodel.Replica]bool
 }
 
 // newDiskModel returns three nodes on large disks, with data shards of actualBytes that report estimatedBytes.
 func newDiskModel(t *testing.T, seed uint64, shardCount, actualBytes, estimatedBytes int) *diskModel {
 	d := &diskModel{modelCluster: newModelCluster(t, seed, 3, 3, shardCount, Policy{}), capacityBytes: map[uint64]int{}, actualBytes: make([]int, shardCount+1)}
+	d.installedReplicas = map[*clustermodel.Replica]bool{}
 	for _, node := range d.State.Nodes {
 		d.setFreeBytes(node, 100<<30).DiskReserveBytes = 1 << 30
 	}
@@ -61,15 +63,36 @@ func (d *diskModel) runWithDisks(duration time.Duration) int {
 	addCount := d.AddCount
 	for deadline := d.Now.Add(duration); d.Now.Before(deadline); d.runRound() {
 		for nodeID, freeBytes := range d.capacityBytes {
-			for index, shard := range d.Shards {
-				if replica := shard.ReplicaByNodeID[nodeID]; replica != nil && !d.Now.Before(replica.CaughtUpAt) {
+			for index := range d.Shards {
+				if d.installedReplicas[d.Shards[index].ReplicaByNodeID[nodeID]] {
 					freeBytes -= d.actualBytes[index]
 				}
+			}
+			for index := range d.Shards {
+				freeBytes -= d.installSnapshot(nodeID, index, freeBytes)
 			}
 			d.fullRoundCount += toInt(d.setFreeBytes(d.State.FindNode(nodeID), uint64(max(freeBytes, 1))).DiskFull)
 		}
 	}
 	return d.AddCount - addCount
+}
+
+// installSnapshot returns the bytes that the node's replica of a shard takes from now on. A node that reports its growth
+// refuses a move that would not leave it, as snapshot.ErrMoveLacksSpace does.
+func (d *diskModel) installSnapshot(nodeID uint64, index, freeBytes int) int {
+	shard, growthBytes := d.Shards[index], d.Nodes[nodeID].DiskGrowthBytes
+	replica := shard.ReplicaByNodeID[nodeID]
+	if replica == nil || d.installedReplicas[replica] || d.Now.Before(replica.CaughtUpAt) {
+		return 0
+	}
+	isMove := CountMatches(shard.Descriptor.Replicas, (*wire.Replica).IsVoter) >= 3
+	if isMove && growthBytes != nil && freeBytes-d.actualBytes[index] < testReserveBytes+int(*growthBytes) {
+		replica.LacksSpace = true
+		replica.CaughtUpAt = d.Now.Add(time.Hour)
+		return 0
+	}
+	d.installedReplicas[replica] = true
+	return d.actualBytes[index]
 }
 
 func (d *diskModel) requireReplicated(expectedSharedZoneCount int) {
@@ -127,21 +150,34 @@ func TestUnflushedShardsMoveToASmallSpareOneAtATime(t *testing.T) {
 
 // Each size is wrong by up to the margin, in either direction, and changes its error once.
 func TestMovesEndWithInexactSizes(t *testing.T) {
-	for seed := range uint64(100) {
+	for _, reportsGrowth := range []bool{false, true} {
+		t.Run(fmt.Sprintf("reportsGrowth=%t", reportsGrowth), func(t *testing.T) { checkInexactSizes(t, reportsGrowth) })
+	}
+}
+
+func checkInexactSizes(t *testing.T, reportsGrowth bool) {
+	seeds := []uint64{322, 413, 535} // These moved one shard back and forth.
+	for seed := range max(*seedCountFlag, 100) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		random := rand.New(rand.NewPCG(seed, 1))
 		d := newDiskModel(t, seed, 1+random.IntN(8), 0, 0)
 		for index := 1; index < len(d.Shards); index++ {
 			d.actualBytes[index] = random.IntN(testReserveBytes)
 		}
-		d.startDrain(random.IntN(4 * testReserveBytes))
-		d.addSpare(8, random.IntN(2*testReserveBytes))
+		for _, spare := range []*wire.Node{d.startDrain(random.IntN(4 * testReserveBytes)), d.addSpare(8, random.IntN(2*testReserveBytes))} {
+			if reportsGrowth {
+				d.reportGrowth(spare, testReserveBytes*28/75)
+			}
+		}
 		for range 2 {
 			for index := 1; index < len(d.Shards); index++ {
 				d.Shards[index].Usage.SizeBytes = uint64(max(d.actualBytes[index]+random.IntN(testReserveBytes)-testReserveBytes/2, 0))
 			}
 			d.runWithDisks(time.Minute)
 			if addCount := d.runWithDisks(time.Minute); addCount != 0 || d.fullRoundCount != 0 || SummarizeStatus(d.buildView()).Nodes[2].ReplicaCount != 0 {
-				t.Fatalf("seed=%d: add_count=%d in the second minute and full_round_count=%d, expected 0, 0 and an empty source", seed, addCount, d.fullRoundCount)
+				t.Errorf("seed=%d: add_count=%d in the second minute and full_round_count=%d, expected 0, 0 and an empty source", seed, addCount, d.fullRoundCount)
 			}
 		}
 	}

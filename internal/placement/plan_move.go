@@ -89,8 +89,8 @@ func (p *planner) isEligible(shard *shardPlan, source, target *nodePlan) bool {
 	} else if !target.isStable && (!shard.mustMoveFrom(source) || !target.isHealthy() && !target.mayReturn) {
 		return false
 	}
-	return shard.Descriptor.FindReplicaOnNode(target.Id) == nil &&
-		(source == nil || !p.now.Before(p.history.failedMoves[moveKey{shard.Descriptor.ShardId, target.Id}].retryAt))
+	delay := shard.returnDelays[target.Id]
+	return shard.Descriptor.FindReplicaOnNode(target.Id) == nil && (source == nil || delay.isOnlyCrowded || delay.hasEnded(target, p.now))
 }
 
 // findBestMove returns the best improvement that replaces one of sources, or nil. It ignores the limits on concurrent moves:
@@ -152,7 +152,7 @@ func (p *planner) startMoves() {
 			continue
 		}
 		key := searchKey{shard.getMemberSet(), shard.score}
-		isTypical := shard.isSettled() && shard.stalledVoter == nil && len(p.history.failedMoves) == 0
+		isTypical := shard.isSettled() && shard.stalledVoter == nil && len(shard.returnDelays) == 0
 		if failedSizeBytes, found := failedSizes[key]; found && isTypical && shard.sizeBytes >= failedSizeBytes {
 			continue
 		}

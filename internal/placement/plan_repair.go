@@ -94,7 +94,8 @@ func (p *planner) isDefective(shard *shardPlan, learner *ReplicaView) bool {
 // isViable reports whether the learner can become a voter. A repair also accepts a ready learner on a
 // draining, full or crash-looping node, since its data is already there.
 func (p *planner) isViable(shard *shardPlan, learner *ReplicaView) bool {
-	return shard.isReachable(learner) && !p.isDefective(shard, learner) && !learner.Node.needsUpgrade && !learner.Node.displacesRequiredVoter &&
+	return shard.isReachable(learner) && !p.isDefective(shard, learner) && !shard.isRefusedMove(learner) &&
+		!learner.Node.needsUpgrade && !learner.Node.displacesRequiredVoter &&
 		(p.getNode(learner).isHealthy() || len(shard.Voters) < topology.ReplicationFactor && shard.isReady(learner))
 }
 
@@ -152,9 +153,14 @@ func (p *planner) removeSurplusLearner(shard *shardPlan) {
 		}
 		if description := p.diagnoseLearner(shard, learner); description != "" {
 			p.changeReplicas(shard, learner.Node, &wire.ChangeReplicas{RemoveReplicaId: learner.id}, description)
-			p.Steps[len(p.Steps)-1].endsFailedMove = learner.Node.Report.GetDiskFull() || p.hasCutLink(shard.members, p.getNode(learner))
+			p.Steps[len(p.Steps)-1].returnDelay = p.planReturnDelay(shard, learner)
 		}
 	}
+}
+
+// isRefusedMove reports whether the learner's node has found that the shard does not fit. A repair may take more of a disk.
+func (s *shardPlan) isRefusedMove(learner *ReplicaView) bool {
+	return learner.Report.GetSnapshotLacksSpace() && len(s.Voters) >= topology.ReplicationFactor
 }
 
 // diagnoseLearner returns the description of the learner's removal, or an empty string if it stays.
@@ -168,6 +174,8 @@ func (p *planner) diagnoseLearner(shard *shardPlan, learner *ReplicaView) string
 		return ""
 	case p.isDefective(shard, learner):
 		return "remove a corrupt or stuck learner"
+	case shard.isRefusedMove(learner):
+		return "remove a learner that does not fit on its disk"
 	case len(shard.Voters) < topology.ReplicationFactor:
 		// An unreachable learner may return before its replacement is ready.
 		return ""

@@ -16,8 +16,8 @@ type Step struct {
 	// Subject is the node whose replica the step concerns.
 	Subject     *wire.Node
 	Description string
-	// endsFailedMove is true for the removal of a learner on a full disk or behind a cut link.
-	endsFailedMove bool
+	// returnDelay is nil unless the step removes a learner whose node cannot keep the shard.
+	returnDelay *returnDelay
 }
 
 // Plan is the result of one round.
@@ -98,6 +98,8 @@ type shardPlan struct {
 	successor *nodePlan
 	// awaitsCrashLoop is true if a learner of a repair is in a crash loop and not lost yet.
 	awaitsCrashLoop bool
+	// returnDelays is by node ID.
+	returnDelays map[uint64]returnDelay
 	// candidate is the learner that is to become a voter, or nil.
 	candidate *ReplicaView
 	// hasStep is true once this round has a step for the shard's leader, which takes one at a time.
@@ -162,7 +164,9 @@ func newPlanner(view *ClusterView, past *History, now time.Time) *planner {
 	}
 	p.findSilentLinks(view)
 	for _, shard := range view.Shards {
-		p.shards = append(p.shards, &shardPlan{ShardView: shard, members: make([]*nodePlan, 0, len(shard.Voters))})
+		p.shards = append(p.shards, &shardPlan{
+			ShardView: shard, members: make([]*nodePlan, 0, len(shard.Voters)), returnDelays: past.returnDelays[shard.Descriptor.ShardId],
+		})
 	}
 	p.measureShards()
 	for _, shard := range p.shards {

@@ -25,6 +25,8 @@ const (
 	seededMaxShardBytes = 1 << 34
 )
 
+type moveKey struct{ shardID, targetNodeID uint64 }
+
 // A seededCluster has shards and disks of unequal sizes. It checks the invariants of placement in every round.
 type seededCluster struct {
 	*modelCluster

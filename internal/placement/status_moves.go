@@ -33,7 +33,7 @@ func (p *planner) listPendingDrains() (drains []pendingDrain) {
 
 // diagnoseTarget returns the reason for which a move to target is no improvement, or an empty string.
 func (p *planner) diagnoseTarget(drain pendingDrain, target *nodePlan) string {
-	if target.wouldOverflow(drain.shard.sizeBytes) {
+	if target.wouldOverflow(drain.shard.sizeBytes) || slices.Contains(target.Report.RefusedShardIds, drain.shard.Descriptor.ShardId) {
 		return "it would fill the disk; free some space or add a node"
 	}
 	if drain.source != drain.shard.stalledVoter {

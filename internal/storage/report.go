@@ -46,11 +46,13 @@ func (n *Node) buildReport() *wire.NodeReport {
 		GatewayAddresses:    n.gateways.list.load().GetAddresses(),
 	}
 	report.SnapshotError = n.snapshots.GetStoreError()
+	report.RefusedShardIds = n.snapshots.ListRefusedShardIDs()
 	report.DrainedGatewayAddresses = n.gateways.listDrainedAddresses()
 	for _, member := range n.replicas.GetTable().ByShard {
 		replicaReport := member.BuildReport()
 		replicaReport.RefusalReasons = n.listRefusalReasons(member)
 		replicaReport.Snapshots = member.ListSnapshotProgress()
+		replicaReport.SnapshotLacksSpace = n.snapshots.LacksSpace(replicaReport.ShardId, replicaReport.ReplicaId)
 		if report.DiskStalled || n.scope.IsStopped() {
 			replicaReport.Serving, replicaReport.CaughtUp = false, false
 		}

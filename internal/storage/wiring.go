@@ -66,8 +66,8 @@ func (n snapshotHost) HasShardData(shardID uint64) bool {
 	return member != nil && member.GetShard() != nil
 }
 
-func (n snapshotHost) CheckSpace(chunkBytes int, isNewReplica bool) error {
-	return n.checkSnapshotSpace(chunkBytes, isNewReplica)
+func (n snapshotHost) CheckSpace(chunkBytes int, purpose snapshot.Purpose) error {
+	return n.checkSnapshotSpace(chunkBytes, purpose)
 }
 
 func (n snapshotHost) InstallSnapshot(first *wire.SnapshotChunk, receiver *kv.SnapshotReceiver) error {

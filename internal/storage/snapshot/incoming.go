@@ -108,7 +108,7 @@ func (t *Transfers) endIncomingLocked(transfer *incomingTransfer, result error) 
 }
 
 // waitForChunk returns the message with sequence, unless the transfer must give up its slot and its files first.
-func (t *Transfers) waitForChunk(transfer *incomingTransfer, sequence uint64, isNewReplica bool) (incomingChunk, error) {
+func (t *Transfers) waitForChunk(transfer *incomingTransfer, sequence uint64, purpose Purpose) (incomingChunk, error) {
 	for timeout := time.After(chunkTimeout); ; {
 		if chunk, err := t.takeChunk(transfer, sequence); err != nil || chunk.SnapshotChunk != nil {
 			return chunk, err
@@ -116,7 +116,7 @@ func (t *Transfers) waitForChunk(transfer *incomingTransfer, sequence uint64, is
 		select {
 		case <-transfer.arrived:
 		case <-time.After(spaceCheckInterval):
-			if err := t.host.CheckSpace(0, isNewReplica); err != nil {
+			if err := t.checkSpace(transfer.first, purpose, 0); err != nil {
 				return incomingChunk{}, err
 			}
 		case <-timeout:

@@ -72,15 +72,15 @@ func (t *Transfers) runIncomingTransfer(transfer *incomingTransfer) {
 	// Abort closes, and so syncs, the open table.
 	defer func() { _ = t.runDiskStep(func() error { receiver.Abort(); return nil }) }()
 	writeData := func(data []byte) error { return t.runDiskStep(func() error { return receiver.Write(data) }) }
-	isNewReplica := !t.host.HasShardData(first.State.Shard.ShardId)
+	purpose := t.classifyTransfer(first)
 	// parts has the data of the continued messages since the last complete chunk.
 	var parts []byte
 	for sequence := uint64(0); ; sequence++ {
 		var chunk incomingChunk
-		if chunk, err = t.waitForChunk(transfer, sequence, isNewReplica); err != nil {
+		if chunk, err = t.waitForChunk(transfer, sequence, purpose); err != nil {
 			return
 		}
-		switch err = t.host.CheckSpace(len(parts)+len(chunk.Data), isNewReplica); {
+		switch err = t.checkSpace(first, purpose, len(parts)+len(chunk.Data)); {
 		case err != nil:
 		case chunk.Last:
 			if err = t.runDiskStep(receiver.Finish); err == nil {

@@ -51,7 +51,7 @@ type Host interface {
 	// HasShardData reports whether a snapshot of shardID would replace stored rows.
 	HasShardData(shardID uint64) bool
 	// CheckSpace returns nil if the disk has room for a chunk of chunkBytes.
-	CheckSpace(chunkBytes int, isNewReplica bool) error
+	CheckSpace(chunkBytes int, purpose Purpose) error
 	// InstallSnapshot takes the finished receiver of the transfer that began with first. It may block.
 	InstallSnapshot(first *wire.SnapshotChunk, receiver *kv.SnapshotReceiver) error
 }
@@ -70,6 +70,8 @@ type Transfers struct {
 
 	mutex    sync.Mutex
 	incoming map[uint64]*incomingTransfer
+	// refusedMoves has the last ErrMoveLacksSpace of each shard ID.
+	refusedMoves map[uint64]refusedMove
 	// storeError is the last file system error of an incoming transfer.
 	storeError   string
 	storeErrorAt time.Time
@@ -84,6 +86,7 @@ func NewTransfers(config Config, host Host) *Transfers {
 		pacer:         newRatePacer(config.BytesPerSecond),
 		restores:      restorePacer{limiter: NewYieldLimiter(config.BytesPerSecond)},
 		incoming:      make(map[uint64]*incomingTransfer),
+		refusedMoves:  make(map[uint64]refusedMove),
 	}
 }
 

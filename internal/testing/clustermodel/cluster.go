@@ -61,6 +61,7 @@ type Replica struct {
 	id              uint64
 	descriptor      *wire.ShardDescriptor
 	CaughtUpAt      time.Time
+	LacksSpace      bool
 	IsCorrupt       bool
 	isMarkedCorrupt bool
 	checksumIndex   uint64
@@ -222,7 +223,7 @@ func (m *Cluster) buildReplicaReport(shard *Shard, nodeID uint64) *wire.ReplicaR
 		LeaderNodeId: shard.LeaderNodeID, Serving: nodeID == shard.LeaderNodeID,
 		CaughtUp:      shard.LeaderNodeID != 0 && m.IsCaughtUp(shard, nodeID),
 		ChecksumIndex: replica.checksumIndex, Checksum: replica.checksumIndex + uint64(toInt(replica.IsCorrupt)),
-		Corrupt: replica.isMarkedCorrupt,
+		Corrupt: replica.isMarkedCorrupt, SnapshotLacksSpace: replica.LacksSpace,
 	}
 	if report.Usage = shard.Usage; shard.Usage != nil && !report.Serving {
 		report.Usage = &wire.ShardUsage{SizeBytes: shard.Usage.SizeBytes, UnflushedBytes: shard.Usage.UnflushedBytes}
