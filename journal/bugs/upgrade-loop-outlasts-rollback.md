@@ -10,9 +10,9 @@
 
 **Rejected.** Waiting for every node that a shard lists. In a cluster of three, one dead node would withhold the version and its fixes for good, against the documented 2 minutes.
 
-**What remains.** `roll-storage` does not roll back by itself, so in Kubernetes the last pod can only go forward after 2 min. No data is lost, and the shards serve with two voters meanwhile.
-`TestExpectedFailureLastNodeCannotRollBackAfterTwoMinutes` shows it.
+**Kubernetes.** `roll-storage` does the same for the last outdated pod, with `kubectl rollout undo`. The later pods hold the version back for an earlier one, so that keeps the whole timeout for a slow image pull.
 
-**Test.** `TestUpgradeLoopStopsAtANodeThatDoesNotReturn`, which runs the manual's loop with stubs.
+**Tests.** `TestUpgradeLoopStopsAtANodeThatDoesNotReturn` and `TestRollStorageRestoresOnlyTheLastPodIfItDoesNotStart` run both procedures with stubs. The script's rollback was not run against a control plane.
+`TestDeadNodeDelaysEntryVersionAndMustUpgradeToReturn` has the node that returns too late.
 
 **Cost.** The procedure needs copies of the previous files. A node that takes over a minute to answer at all is rolled back.
