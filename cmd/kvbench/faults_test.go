@@ -116,3 +116,14 @@ func TestFaultsAndFailoverOnGivenCluster(t *testing.T) {
 		t.Errorf("skipped_faults=%v, violations=%v; expected clock-step first, and 0", skipped, fields["violations"])
 	}
 }
+
+func TestRebuildReportsBothRates(t *testing.T) {
+	skipWithoutProcesses(t)
+	fields := runForReport(t, smallScenario+"kind: rebuild", "--rate", "5")
+	for _, name := range []string{"idle", "loaded"} {
+		figures, _ := fields[name].(map[string]any)
+		if rate, _ := figures["megabytes_per_second"].(float64); rate <= 0 {
+			t.Errorf("%s=%v, expected a positive megabytes_per_second", name, figures)
+		}
+	}
+}
