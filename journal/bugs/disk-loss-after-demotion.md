@@ -1,4 +1,4 @@
-# A disk that is lost after another voter's demotion needs an operator (open)
+# A disk that is lost after another voter's demotion needs an operator (a limit of the design)
 
 **Found by** seeds of the simulation in which a latent corruption surfaced after a peer's demotion. Commit ad8a500 then kept the seeded faults from that sequence.
 
@@ -40,6 +40,6 @@ neither built nor model-checked. It would also need the proofs of the table's se
 
 **The seeded faults stay as they are.** A seed must recover without a command, and two replicas of three have failed here at the same time.
 
-**Tests.** `TestExpectedFailureDiskLossAfterDemotionNeedsOperator`, which also reads every acknowledged write after the command, and `TestDiskLossAfterDemotionLosesNoWrite`.
+**Tests.** `TestDiskLossAfterDemotionNeedsOperator`, which also reads every acknowledged write after the command, and `TestDiskLossAfterDemotionLosesNoWrite`.
 `TestDetachedDiskAndRollbackAfterDemotionLoseNoWrite` runs steps 1 to 4. `TestRecoveryBesideDetachedDiskLosesWritesAtRollback` runs them with the command in the
 rule's place, and loses W. The table's other sequences are reasoned, not run.

@@ -15,6 +15,6 @@ Of 40 runs each at 0.5%, 2% and 10%, 1, 1 and 0 had an eviction.
 **What remains.** A leader whose heartbeats to both followers are lost at once is silent for 200 ms, like a paused one, and is replaced. That happened in 4, 12 and 29 of those 40 runs, the evictions included.
 Avoiding it needs a longer timeout for every failover.
 
-**Tests.** `health.TestEqualLossCausesNoLastingComplaint`, `TestEquallyLossyLinksEvictNothing`. `TestExpectedFailureEqualLossMovesLeaders` shows what remains.
+**Tests.** `health.TestEqualLossCausesNoLastingComplaint`, `TestEquallyLossyLinksEvictNothing`. `TestEqualLossMovesLeaders` shows what remains.
 
 **Cost.** While a node's peers have lossy links too, its eviction takes longer. After a silence of under 400 ms, a node's next failure is detected after up to 1.6 s for about 4 s.

@@ -14,7 +14,7 @@ the first commit: every user of a leadership assumes that it has applied all ack
 
 **What remains.** A key whose last write the old leader had not announced as applied waits for space. That write may have been acknowledged, and no quorum can store it.
 Reads of expired rows, lookups, and reads beside a write to the same shard also wait, and so does every read once the up-to-date voter has restarted.
-`TestExpectedFailureReadsWaitForSpaceAfterCurrentVoterRestarts` shows the last case.
+`TestReadsWaitForSpaceAfterCurrentVoterRestarts` shows the last case.
 
 **Test.** `TestReadsContinueBesideLaggingVoterOnExhaustedDisk`. On real processes with tmpfs disks, 0 of 60 reads failed.
 

@@ -15,7 +15,7 @@ Any other error of the probe or of the save stops the node, except a lack of fil
 must first store every entry that it has missed. That fits in its open segment only if the cluster was nearly idle, and otherwise needs new files. Without it the remaining voter would have to
 reconfigure alone, which is unsafe while [the lost disk may only be unmounted](disk-loss-after-demotion.md).
 
-**Tests.** `TestDiskWithoutInodesCountsAsFull`, `TestNodeStopsWhenItCannotWriteItsDirectory`, `TestLackOfFileDescriptorsStopsNoNode`. `TestExpectedFailureRepairWaitsForVoterWithoutInodes` shows the wait:
+**Tests.** `TestDiskWithoutInodesCountsAsFull`, `TestNodeStopsWhenItCannotWriteItsDirectory`, `TestLackOfFileDescriptorsStopsNoNode`. `TestRepairWaitsForVoterWithoutInodes` shows the wait:
 the new identity joins through the metadata shard, which cannot commit while one voter is lost and another takes no entry.
 
 **Cost.** One unsynced file of one byte every 500 ms; not measured. Two such nodes make their shards refuse writes at once, and not only at the next log segment.

@@ -114,7 +114,7 @@ func countVoters(descriptor *wire.ShardDescriptor) (voterCount int) {
 }
 
 // The disk of s2 could hold the remaining rows, but not beside its outdated copy.
-func TestExpectedFailureReplicaOnFullDiskStaysBehindAfterDeletes(t *testing.T) {
+func TestReplicaOnFullDiskStaysBehindAfterDeletes(t *testing.T) {
 	if testing.Short() {
 		t.Skip("filling a disk takes most of a minute with the race detector")
 	}
@@ -127,7 +127,7 @@ func TestExpectedFailureReplicaOnFullDiskStaysBehindAfterDeletes(t *testing.T) {
 		s.deleteKeys(slices.Collect(maps.Keys(s.acknowledged))[remainingRowCount:])
 		time.Sleep(3 * replica.ReplacementSnapshotInterval)
 		if s.CheckHealthy() == nil {
-			t.Error("s2 has caught up, so the known issue is gone")
+			t.Error("s2 has caught up, so the documented limit is gone")
 		}
 		s.putValues(1, 100, 0)
 		s.RestartWithEmptyDisk("s2")

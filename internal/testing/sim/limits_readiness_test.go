@@ -30,9 +30,9 @@ func readReadinessPeriod(t *testing.T) time.Duration {
 	return time.Duration(seconds) * time.Second
 }
 
-// It shows a known issue of the README. See journal/bugs/stale-readiness-permits-eviction.md.
+// It shows a documented limit. See journal/bugs/stale-readiness-permits-eviction.md.
 // The loop stands in for the kubelet of s2, whose last result is all that the disruption budget knows of the shards.
-func TestExpectedFailureStaleReadinessPermitsSecondEviction(t *testing.T) {
+func TestStaleReadinessPermitsSecondEviction(t *testing.T) {
 	period := readReadinessPeriod(t)
 	runScenario(t, sim.Options{ShardCount: 1}, func(t *testing.T, s *scenario) {
 		isReplicated := func() bool {
@@ -55,7 +55,7 @@ func TestExpectedFailureStaleReadinessPermitsSecondEviction(t *testing.T) {
 			t.Fatal("the status does not show the failure of s1")
 		}
 		if !isReady.Load() {
-			t.Fatal("the readiness of s2 shows the failure of s1, so the known issue is gone")
+			t.Fatal("the readiness of s2 shows the failure of s1, so the documented limit is gone")
 		}
 		stopProbe()
 

@@ -9,8 +9,8 @@ import (
 	"github.com/kiwave/kvgate/internal/testing/sim"
 )
 
-// The test shows a known issue of the README, and fails once that is gone. See journal/bugs/lagging-full-follower-stops-reads.md.
-func TestExpectedFailureReadsWaitForSpaceAfterCurrentVoterRestarts(t *testing.T) {
+// The test shows a documented limit, and fails once that is gone. See journal/bugs/lagging-full-follower-stops-reads.md.
+func TestReadsWaitForSpaceAfterCurrentVoterRestarts(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 		s.TransferLeadership(1, "s0")
 		key := s.getUnusedKey()
@@ -25,7 +25,7 @@ func TestExpectedFailureReadsWaitForSpaceAfterCurrentVoterRestarts(t *testing.T)
 		s.Restart("s1")
 		time.Sleep(15 * time.Second)
 		if _, err := s.kv.Get(t.Context(), key); !errors.Is(err, client.ErrUnavailable) {
-			t.Errorf("Get(%v) has error=%v instead of a refusal, so the known issue is gone", key, err)
+			t.Errorf("Get(%v) has error=%v instead of a refusal, so the documented limit is gone", key, err)
 		}
 		restoreDisk()
 		s.requireService(recoveryTimeout)

@@ -1,6 +1,6 @@
 package sim_test
 
-// Each test in this file shows a known issue of the README that costs only time, and fails once that issue is gone.
+// Each test in this file shows a documented limit that costs only time, and fails once that limit is gone.
 
 import (
 	"syscall"
@@ -13,7 +13,7 @@ import (
 
 // A run of losses is random, and most likely to move a leader before the links have a history. So the loss starts
 // many times. See journal/bugs/equal-loss-evicts-nodes.md.
-func TestExpectedFailureEqualLossMovesLeaders(t *testing.T) {
+func TestEqualLossMovesLeaders(t *testing.T) {
 	runScenario(t, evictionOptions, func(t *testing.T, s *scenario) {
 		sumTerms := func() (sum uint64) {
 			for shardID := range uint64(evictionOptions.ShardCount + 1) {
@@ -31,12 +31,12 @@ func TestExpectedFailureEqualLossMovesLeaders(t *testing.T) {
 				return
 			}
 		}
-		t.Error("no shard had an election, so the known issue is gone")
+		t.Error("no shard had an election, so the documented limit is gone")
 	}, disableController)
 }
 
 // See journal/bugs/node-without-inodes-counts-as-healthy.md.
-func TestExpectedFailureRepairWaitsForVoterWithoutInodes(t *testing.T) {
+func TestRepairWaitsForVoterWithoutInodes(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 		s.putValues(5, 100, 0)
 		s.DiskFaults("s0").FailCreates(syscall.ENOSPC)
@@ -44,7 +44,7 @@ func TestExpectedFailureRepairWaitsForVoterWithoutInodes(t *testing.T) {
 		s.RestartWithEmptyDisk("s2")
 		time.Sleep(2 * time.Minute)
 		if s.GetReplicas(1)["s2"].GetCaughtUp() {
-			t.Error("the new disk has a replica, so the known issue is gone")
+			t.Error("the new disk has a replica, so the documented limit is gone")
 		}
 		s.verifyValues()
 		s.DiskFaults("s0").FailCreates(nil)
@@ -54,7 +54,7 @@ func TestExpectedFailureRepairWaitsForVoterWithoutInodes(t *testing.T) {
 }
 
 // Without the demotion, s0 and s2 would be a quorum. See journal/bugs/disk-loss-after-demotion.md.
-func TestExpectedFailureDiskLossAfterDemotionNeedsOperator(t *testing.T) {
+func TestDiskLossAfterDemotionNeedsOperator(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 		s.Crash("s2")
 		s.requireCause(12*time.Second, "only 2 voters")
@@ -63,7 +63,7 @@ func TestExpectedFailureDiskLossAfterDemotionNeedsOperator(t *testing.T) {
 		s.Restart("s2")
 		time.Sleep(2 * time.Minute)
 		if _, err := s.tryIncrement("g0"); err == nil {
-			t.Fatal("the shard serves without a command, so the known issue is gone")
+			t.Fatal("the shard serves without a command, so the documented limit is gone")
 		}
 		_, err := adminclient.TrustSurvivors(t.Context(), s.Pool, s.StorageAddresses(), []string{"s1"})
 		s.requireNoError(err)
