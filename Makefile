@@ -12,7 +12,7 @@ GENERATORS := $(TOOLS)/buf $(TOOLS)/protoc-gen-go $(TOOLS)/protoc-gen-go-vtproto
 # Tests are compiled with the tags of a release.
 export GOFLAGS += -tags=$(shell cat scripts/build-tags)
 
-.PHONY: help build release image test-install deploy-tools lint-scripts test test-nocgo test-race test-upgrade test-mutations simulate lint lint-dashboard promtool generate check-generated dev bench peers seaweedfs redis-clients lint-redis-clients packages lint-packages known-issues lint-known-issues clean
+.PHONY: help build release image test-install deploy-tools lint-scripts test test-nocgo test-race test-race-packages test-race-simulation test-upgrade test-mutations simulate lint lint-dashboard promtool generate check-generated dev bench peers seaweedfs redis-clients lint-redis-clients packages lint-packages known-issues lint-known-issues clean
 
 help: ## List the commands
 	@grep -E '^[a-z-]+:.*## ' $(MAKEFILE_LIST) | sed -E 's/:.*## /\t/' | expand -t 18
@@ -42,9 +42,13 @@ test-nocgo: ## Run the tests of the packages that differ in a build without cgo
 # With several threads, Go 1.26 can run two timers of one synctest bubble on one race detector context,
 # which crashes the detector. So each process gets one thread, and each simulation test its own process.
 # The tests of readers beside a commit have no bubble, and run again on several threads.
-test-race: ## Run the short tests with the race detector
+test-race: test-race-packages test-race-simulation ## Run the short tests with the race detector
+
+test-race-packages:
 	go test -race -short -cpu=1 $$(go list ./... | grep -v -e /internal/testing/sim$$ -e /internal/admission$$)
 	go test -race -short -cpu=4 ./internal/kv -run='NeverGoBackwards|SeeWholeCommits|KeepBatchOrder|SkipNoLiveRow'
+
+test-race-simulation:
 	go test -race -c -o $(TOOLS)/sim.race.test ./internal/testing/sim
 	cd internal/testing/sim && $(TOOLS)/sim.race.test -test.list='^Test' | \
 		xargs -P $(PROCESSES) -I NAME $(TOOLS)/sim.race.test -test.short -test.cpu=1 -test.run='^NAME$$'
