@@ -12,7 +12,7 @@ connection, three times.
 - Finishing in time. For any timeout some pipeline is longer.
 - Sending replies early. The sidecar [does](slow-pipeline-withholds-replies.md), but go-redis does not extend its deadline.
 - One time limit for all clients. It fails the bulk loads of those without a timeout, such as `redis-cli --pipe`.
-- Recognizing the resend. It is byte for byte the same as an application that runs the same pipeline twice.
+- Recognizing the resend by its content. It is byte for byte the same as an application that runs the same pipeline twice.
 
 **Wrong guess.** From that list we concluded that the bug could not be fixed, since the protocol does not carry the client's timeout. It does carry the
 library's name and version, which give the default.
@@ -40,14 +40,36 @@ one until a read empties the socket (`arrivalClock`).
 
 **Cost.** A go-redis client with a longer timeout than the default must declare it. One more system call for each read of 4 KiB or more.
 
-**Still open.** A sidecar that is stopped past the timeout cannot prevent the resend (`TestExpectedFailureStalledSidecarRepeatsGoRedisPipeline`).
-`TestLongPipelineOfGoRedisAppliesAtMostOnce` also fails on starved CPUs, always with the library's name sent. The cause is unknown. With three busy loops per CPU
-and three clusters per four CPUs:
+## The resend itself
+
+The deadlines left two failures: a sidecar that was stopped past the timeout, and `TestLongPipelineOfGoRedisAppliesAtMostOnce` on starved CPUs.
+
+**Cause.** A timeline of the client's socket showed the first refusal on time, 3.1 s after the pipeline started. But 87,000 refusals of 260 bytes, each formatted
+separately, are 23 MB, and the client had not read them by 5 s. The 3 s timeout failed less because its client had 5 s. With three busy loops per CPU and three clusters per four CPUs:
 
 | Variant | Failed runs |
 | --- | --- |
-| As built | 2 of 14 |
+| Deadlines alone | 2 of 14; 4 of 60 with the timeline |
 | Round trips start by 40% of the timeout and end by 60% | 2 of 25 |
 | An input that ends inside a command keeps the arrival time, although the socket is empty | 3 of 11 |
+| After 100 refusals, one short reply that is encoded once; and the guard below | 0 of 42 |
 
-Neither variant was kept. Not examined: whether the time goes to the replies, to the release of a prepared batch or to the client's own write timeout.
+**Wrong guess.** We had concluded that a resend cannot be recognized. Its bytes cannot, but its cause can: the client closes the first connection before it resends,
+with replies unread. The kernel then resets the connection, or leaves our output unacknowledged. A client that has read everything does neither.
+
+**Design** (`resendGuard`). A connection with a client timeout records the hash of its pipeline's first write. A session that ends with lost replies, after at least one round trip,
+moves it to `lostPipelines`, and a later pipeline with that first write is refused with `OUTCOMEUNKNOWN`, which no library retries.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| What answers the resend? | An error | The first attempt's replies or request IDs: another caller's identical `INCR` would be dropped silently |
+| What if the first session has not run since the close? | One `epoll_wait` for `EPOLLRDHUP` before a pipeline's first write. The resend waits for the sessions that it reports | Polling each connection with the same write costs O(connections) on a hot key. A flag for "answered" races with the last write in one direction or the other |
+| What if the close is queued behind megabytes of the pipeline? | The resend also waits for a connection that is busy past its deadline | |
+| What if the first attempt is still unread? | The kernel's timestamp puts it past its deadline, and go-redis's closed connections run no write. The resend then runs normally | |
+| How many pipelines are refused? | One, and all for one timeout if the client had timed out | Always all: each cancelled context would block a hot counter for seconds. Always one: another caller can take that refusal |
+| Where does a long resend end? | At an invalid line, after which the connection runs nothing | A pause of 25 ms, which a starved client exceeds |
+
+**Tests.** resend_guard_test.go in `resp`, and `TestStalledSidecarRepeatsNoGoRedisPipeline` in test/redis.
+
+**Still open.** The guard's memory is one process's, so a resend to a restarted or another sidecar runs again (`TestExpectedFailureResendToAnotherSidecarRunsAgain`). So does that of a
+client whose timeout is unknown. If a client gives up before its known timeout, another caller's identical write can take its one refusal. Outside Linux, only deadlines and failed writes reveal a loss.

@@ -57,8 +57,13 @@ func (s *session) recordArrival() {
 		s.backlog = backlogMonitor{}
 	}
 	isBehind := s.reader.wasFilled || s.reader.recentBytes >= minSplitBytes && s.input.hasUnreadData()
-	s.pipeline.arrivedAt = s.arrivals.recordRead(now, isBehind)
 	s.pipeline.silentSince = now
+	isNew := s.arrivals.unreadSince.IsZero()
+	if socket := s.pipeline.shedder.socket; isNew && socket != nil && now.Sub(socket.ReceivedAt()) >= arrivalPrecision {
+		// The sidecar has not run since the input arrived, and the client may have sent it again already.
+		s.arrivals.unreadSince, s.pipeline.silentSince = socket.ReceivedAt(), socket.ReceivedAt()
+	}
+	s.pipeline.arrivedAt = s.arrivals.recordRead(now, isBehind)
 }
 
 // recordCommands follows the parsing of an input, and precedes the execution of its last commands.

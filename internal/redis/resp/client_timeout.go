@@ -70,13 +70,13 @@ func (s *settings) mayBeShared() bool {
 	return s.declaredTimeout == 0 && !strings.HasPrefix(s.libraryName, "redis-py") && !strings.HasPrefix(s.libraryName, "go-redis")
 }
 
-// computeDeadlines returns when the last round trip may start and must end, for commands that arrived at arrivedAt on a
-// connection that has sent no reply since silentSince. t must not be zero.
-func (t clientTimeout) computeDeadlines(arrivedAt, silentSince time.Time) (startBy, endBy time.Time) {
-	if t.isPerRead {
-		arrivedAt = silentSince
+// computeClientDeadlines returns when the last round trip may start and must end. p.clientTimeout must not be zero.
+func (p *pipeline) computeClientDeadlines() (startBy, endBy time.Time) {
+	startedAt, timeout := p.arrivedAt, p.clientTimeout.duration
+	if p.clientTimeout.isPerRead {
+		startedAt = p.silentSince
 	}
-	return arrivedAt.Add(t.duration / 100 * startPercent), arrivedAt.Add(t.duration / 100 * endPercent)
+	return startedAt.Add(timeout / 100 * startPercent), startedAt.Add(timeout / 100 * endPercent)
 }
 
 // applyClientTimeout sets the deadline of the next round trip, or returns a refusal if none may start.
@@ -86,7 +86,7 @@ func (p *pipeline) applyClientTimeout() *wire.Result {
 	if p.clientTimeout.duration == 0 || !p.shedder.scope.deadline.IsZero() {
 		return nil
 	}
-	startBy, endBy := p.clientTimeout.computeDeadlines(p.arrivedAt, p.silentSince)
+	startBy, endBy := p.computeClientDeadlines()
 	if time.Now().After(startBy) {
 		return wire.NewRefusal(wire.CodeUnavailable, quota.RetryAfter, fmt.Sprintf("the pipeline would outlast client_timeout=%s, "+
 			"after which the client sends all of it again; send the refused commands again, or set KVGATE.CLIENTTIMEOUT", p.clientTimeout.duration))

@@ -155,14 +155,19 @@ func (s *session) refuseRestOfPipeline() {
 func (s *session) abortReplies() {
 	s.output = append(s.output, abortLine...)
 	s.sendOutput()
-	// These calls fail only if the connection has ended.
-	_ = s.connection.SetReadDeadline(time.Now().Add(s.server.options.StallTimeout))
 	var discarding sync.WaitGroup
 	defer discarding.Wait()
-	discarding.Go(func() { _, _ = io.Copy(io.Discard, s.connection) })
+	discarding.Go(s.discardInput)
 	if half, ok := s.connection.(interface{ CloseWrite() error }); ok && s.writer.waitUntilDrained() == nil {
 		_ = half.CloseWrite()
 	}
+}
+
+// discardInput returns once the client has closed the connection, or after the stall timeout.
+func (s *session) discardInput() {
+	// These calls fail only if the connection has ended.
+	_ = s.connection.SetReadDeadline(time.Now().Add(s.server.options.StallTimeout))
+	_, _ = io.Copy(io.Discard, s.connection)
 }
 
 // refuseInputUntilClientReads ends the deadlock with a client that reads nothing until it has sent a pipeline for

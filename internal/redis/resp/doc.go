@@ -12,6 +12,7 @@
 //   - No command overtakes a failed one that it must follow, whatever parts their pipeline is executed in.
 //   - A connection whose client reads gets a reply to each well-formed command of a pipeline before it closes,
 //     or else a protocol error, after which it does not send the pipeline again.
+//   - A pipeline that a client with a known timeout sends again, after it has closed a connection without the replies, does not run.
 //   - These orders hold among the commands of one action, and among those outside actions.
 //   - A command fails if it depends on connection state that the client has tried in vain to set.
 //   - A command is atomic or gets an error, unless the user has asked for splitting across partitions.

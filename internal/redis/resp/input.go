@@ -100,7 +100,7 @@ func (i *input) readAhead(maxBytes int) (sample inputSample) {
 		return sample
 	}
 	defer i.mutex.Unlock()
-	for buffer := []byte(nil); i.hasSocketData(); {
+	for buffer := []byte(nil); hasSocketData(findSocket(i.connection)); {
 		if i.charge.Size() >= maxBytes || i.charge.Pool.IsHeavy(nil, i.charge.Peer) || !i.charge.TryAdd(readAheadChunkBytes+chunkOverheadBytes) {
 			sample.isTruncated = true
 			return sample
@@ -128,17 +128,12 @@ func (i *input) readAhead(maxBytes int) (sample inputSample) {
 func (i *input) hasUnreadData() bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	return len(i.chunks) > 0 || i.hasSocketData()
+	return len(i.chunks) > 0 || hasSocketData(findSocket(i.connection))
 }
 
-// hasSocketData reports whether the kernel has unread bytes of the connection. It does not block.
-func (i *input) hasSocketData() (hasData bool) {
-	socket, isSocket := unwrapTLS(i.connection).(syscall.Conn)
-	if !isSocket {
-		return false
-	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
+// hasSocketData reports whether the kernel has unread bytes of raw, which may be nil. It does not block.
+func hasSocketData(raw syscall.RawConn) (hasData bool) {
+	if raw == nil {
 		return false
 	}
 	// Control fails only for a closed socket.
@@ -154,6 +149,16 @@ func (i *input) release() {
 	defer i.mutex.Unlock()
 	i.chunks = nil
 	i.charge.Release()
+}
+
+// findSocket returns nil if connection has no socket.
+func findSocket(connection net.Conn) syscall.RawConn {
+	if socket, isSocket := unwrapTLS(connection).(syscall.Conn); isSocket {
+		if raw, err := socket.SyscallConn(); err == nil {
+			return raw
+		}
+	}
+	return nil
 }
 
 func unwrapTLS(connection net.Conn) net.Conn {

@@ -91,6 +91,8 @@ type pipeline struct {
 	// arrivedAt is when the current input arrived, from which clientTimeout counts.
 	arrivedAt     time.Time
 	clientTimeout clientTimeout
+	// sender is nil until the connection has a clientTimeout.
+	sender *sender
 	// ordersByPartition is set if commands on different partitions may take effect in any order.
 	ordersByPartition bool
 	// unresolved has the writes whose outcome is unknown. Such a write could
@@ -168,6 +170,8 @@ func (p *pipeline) prepareToWait() *wire.Result {
 	}
 	if refusal != nil {
 		p.refusals.refuseAll(refusal)
+	} else {
+		p.sender.recordRoundTrip(p.shedder.deadline)
 	}
 	return refusal
 }

@@ -7,8 +7,12 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// maxRefusedPartitions bounds the refusalSets of a connection together. Past it, a set covers every partition.
-const maxRefusedPartitions = 4 * maxRoundOperations
+const (
+	// maxRefusedPartitions bounds the refusalSets of a connection together. Past it, a set covers every partition.
+	maxRefusedPartitions = 4 * maxRoundOperations
+	// maxExplainedRefusals of a pipeline name their cause. A client must read the rest before its timeout, however many they are.
+	maxExplainedRefusals = 100
+)
 
 // A refusalSet has the failures of a sequence that the rest of their pipeline must not overtake. The sidecar executes
 // a pipeline in parts, at boundaries that its client can neither see nor control.
@@ -19,6 +23,11 @@ type refusalSet struct {
 	// its sets, so they hold no keys. A collision only refuses one more command.
 	partitionHashes []uint32
 	partitionCause  *wire.Result
+	// refusedCount counts the commands that refuseAfter has answered.
+	refusedCount int
+	// shortReply answers those after the first maxExplainedRefusals, and has the code shortReplyCode.
+	shortReply     []byte
+	shortReplyCode wire.Code
 	// connectionCount counts the partitionHashes of all the connection's sets.
 	connectionCount *atomic.Int64
 	// lastInputNumber is that of the connection's latest input at the latest failure. The client has sent a pipeline
@@ -37,6 +46,7 @@ func (s *refusalSet) reset(all *wire.Result) {
 		s.connectionCount.Add(-int64(len(s.partitionHashes)))
 	}
 	s.all, s.partitionHashes, s.partitionCause = all, nil, nil
+	s.refusedCount, s.shortReply = 0, nil
 }
 
 // findPartition returns the hash of partitionKey, and its index in partitionHashes or that at which it belongs.
@@ -143,6 +153,13 @@ func (p *pipeline) refuseAfter(cause *wire.Result) []byte {
 		code = cause.Code
 	}
 	p.server.stats.countFailure(code, 1)
+	set := p.refusals.set
+	if set.refusedCount++; set.refusedCount > maxExplainedRefusals {
+		if set.shortReply == nil || set.shortReplyCode != code {
+			set.shortReply, set.shortReplyCode = encodeFailure(wire.NewRefusal(code, cause.RetryAfter(), "an earlier command failed")), code
+		}
+		return set.shortReply
+	}
 	return encodeFailure(wire.NewRefusal(code, cause.RetryAfter(),
 		"an earlier command of this connection has failed or is unresolved: "+cause.GetDetail().GetMessage()))
 }

@@ -78,7 +78,7 @@ func TestWriteThatArrivesBeforeRefusalIsRefused(t *testing.T) {
 			f.server.mutex.Lock()
 			defer f.server.mutex.Unlock()
 			for open := range f.server.sessions {
-				return open.continuation.latestInputNumber.Load() == 2 || prefix == "select 0" && open.input.hasSocketData()
+				return open.continuation.latestInputNumber.Load() == 2 || prefix == "select 0" && hasSocketData(findSocket(open.connection))
 			}
 			return false
 		})

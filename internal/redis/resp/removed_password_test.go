@@ -53,7 +53,7 @@ func TestClientWithoutPasswordHoldsFewReplies(t *testing.T) {
 	client, connection := net.Pipe()
 	defer client.Close()
 	var output []byte
-	stream := replyStream{writer: &writer{connection: connection, stallTimeout: time.Minute}, output: &output, protocolVersion: 2}
+	stream := replyStream{writer: &writer{abortConnection: func() { _ = connection.Close() }, connection: connection, stallTimeout: time.Minute}, output: &output, protocolVersion: 2}
 	stream.writer.drained.L = &stream.writer.mutex
 	const reply, maxBytes = "-NOAUTH\r\n", 8 << 10
 	for sizeBytes := 0; stream.writer.hasCapacity(); sizeBytes += len(reply) {

@@ -147,7 +147,7 @@ func (s *session) tryStartSegment() bool {
 		server: s.server, writer: &s.writer, shedder: newShedder(s.server, nil),
 		ordersByPartition: s.pipeline.ordersByPartition, unresolved: s.pipeline.unresolved, refusals: s.pipeline.refusals,
 		heldCharge: s.newResponseCharge(), roundBuffers: &owned.roundBuffers,
-		silentSince: time.Now(), arrivedAt: s.pipeline.arrivedAt, clientTimeout: s.pipeline.clientTimeout,
+		silentSince: time.Now(), arrivedAt: s.pipeline.arrivedAt, clientTimeout: s.pipeline.clientTimeout, sender: s.pipeline.sender,
 		sendReplies: func() bool {
 			isSent, _ := stream.tryFlush() // The segment's last flush returns the same error.
 			return isSent
@@ -162,7 +162,7 @@ func (s *session) tryStartSegment() bool {
 		defer s.server.segmentMemory.Release(sizeBytes)
 		defer memory.segmentBytes.Add(-sizeBytes)
 		if started.err = executor.runSegment(predecessor, owned.pending, stream); started.err != nil {
-			_ = s.connection.Close() // This ends the session's read. An error means that it is already closed.
+			s.abortConnection()
 			return
 		}
 		owned.resetPending()

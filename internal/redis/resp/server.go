@@ -81,6 +81,7 @@ type Server struct {
 	cursors      cursorTable
 	fingerprints fingerprintTable
 	replies      replySchedule
+	resends      *resendGuard
 	scripts      *scriptrun.Cache
 	scheduler    *scriptrun.Scheduler
 	actions      *actionTable
@@ -116,6 +117,7 @@ func NewServer(executor Executor, options Options) *Server {
 	s := &Server{executor: executor, limiter: connlimit.New(options.MaxConnections), options: options, startedAt: time.Now(), sessions: map[*session]struct{}{}}
 	s.admission, s.fingerprints = admission.New(admission.Config{}), newFingerprintTable()
 	s.actions, s.segmentMemory = newActionTable(), semaphore.NewWeighted(maxSegmentBytes)
+	s.resends = newResendGuard()
 	s.splitMemory = semaphore.NewWeighted(maxSplitBytes)
 	s.scripts, s.segmentWorkers = scriptrun.NewCache(scriptCacheBytes), newWorkerPool()
 	s.scheduler = &scriptrun.Scheduler{

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/connlimit"
@@ -55,6 +56,9 @@ type session struct {
 	sequences     sequenceTable
 	continuation  continuation
 	inputTiming
+	resend resendState
+	// sender is pipeline.sender, for other goroutines.
+	sender atomic.Pointer[sender]
 	// emitReply is bound once, since a method value per batch would allocate.
 	emitReply func(*call) error
 	// err ends the session once the current command is handled.
@@ -92,6 +96,7 @@ func newSession(server *Server, connection net.Conn) *session {
 	s.input.server, s.input.connection, s.input.writer, s.input.charge = server, connection, &s.writer, s.newRequestCharge()
 	s.reader.source, s.reader.charge, s.writer.input = &s.input, s.newRequestCharge(), &s.input
 	s.writer.connection, s.writer.stallTimeout, s.writer.charge = connection, options.StallTimeout, s.newResponseCharge()
+	s.writer.abortConnection = s.abortConnection
 	s.writer.drained.L = &s.writer.mutex
 	s.writer.immediate, _ = connection.(immediateWriter)
 	s.writer.socket, _ = unwrapTLS(connection).(activityRecorder)
@@ -156,10 +161,12 @@ func (s *session) answerInput() error {
 	s.acquireWorkspace()
 	defer s.releaseWorkspace()
 	s.recordArrival()
+	s.startResendInput()
 	parseErr := s.handleInput()
 	s.recordCommands()
 	s.protectIfAuthenticated()
 	s.submitPending()
+	s.finishResendInput()
 	s.arrivals.recordAnswer(time.Now(), s.input.hasUnreadData)
 	// A failure is not held back: a write that arrived meanwhile would start a new pipeline, and overtake the failed one.
 	mayWait := s.pipeline.shedder.scope.action == nil && !s.pipeline.refusals.isActive()
@@ -216,9 +223,13 @@ func (s *session) handleInput() error {
 		if arguments == nil {
 			return err
 		}
-		if s.protectIfAuthenticated(); err != nil {
+		switch s.protectIfAuthenticated(); {
+		case err != nil && !s.resend.isRefusing:
 			s.rejectSkipped(arguments, err)
-		} else if s.dispatch(arguments); len(s.pending) >= maxPendingCalls {
+		case !s.refuseIfResent(arguments):
+			s.dispatch(arguments)
+		}
+		if len(s.pending) >= maxPendingCalls {
 			s.flushPending()
 		}
 		s.pipeline.heldCharge.Release()
@@ -299,6 +310,8 @@ func (s *session) finish(cause error) {
 		s.output = rediscmd.AppendError(s.output, string(violation))
 	case errors.Is(cause, errInputBudget):
 		s.output = append(s.output, encodeFailure(inputBudgetRefusal)...)
+	case errors.Is(cause, errResend):
+		s.discardInput()
 	case s.continuation.mayContinue() && (s.server.isStopping.Load() || errors.Is(cause, errPasswordRemoved)):
 		s.refuseRestOfPipeline()
 	}
@@ -315,6 +328,7 @@ func (s *session) finish(cause error) {
 	if isTimeout(errors.Join(cause, s.writer.waitUntilDrained())) && !s.server.isStopping.Load() {
 		s.server.stats.stalledConnectionCount.Add(1)
 	}
+	s.finishResendTracking(cause)
 	// Closing a socket with unread input resets it, which can discard the replies on their way.
 	if half, ok := s.connection.(interface{ CloseWrite() error }); ok && needsLinger && half.CloseWrite() == nil {
 		_, _ = io.Copy(io.Discard, s.connection)

@@ -13,7 +13,7 @@ func TestUnreadRepliesWithoutPasswordStayOutOfThePool(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := quota.NewPool(128 << 20)
 		client, connection := net.Pipe()
-		w := &writer{connection: connection, input: &input{}, stallTimeout: quota.EvictionInterval, charge: quota.Charge{Pool: pool}}
+		w := &writer{abortConnection: func() { _ = connection.Close() }, connection: connection, input: &input{}, stallTimeout: quota.EvictionInterval, charge: quota.Charge{Pool: pool}}
 		w.drained.L = &w.mutex
 		for w.hasCapacity() {
 			requireNoError(t, w.write(bytes.Repeat([]byte("-NOAUTH\r\n"), 1000)))

@@ -42,6 +42,8 @@ type activityRecorder interface {
 type writer struct {
 	connection net.Conn
 	input      *input
+	// abortConnection closes connection.
+	abortConnection func()
 	// immediate and socket are nil unless the connection implements them.
 	socket       activityRecorder
 	immediate    immediateWriter
@@ -201,7 +203,7 @@ func (w *writer) writeChunk(chunk []byte) error {
 		_, err = w.connection.Write(chunk)
 	}
 	if err != nil {
-		_ = w.connection.Close()
+		w.abortConnection()
 	}
 	return err
 }
