@@ -72,7 +72,7 @@ func (t *Transfers) runIncomingTransfer(transfer *incomingTransfer) {
 	// Abort closes, and so syncs, the open table.
 	defer func() { _ = t.runDiskStep(func() error { receiver.Abort(); return nil }) }()
 	writeData := func(data []byte) error { return t.runDiskStep(func() error { return receiver.Write(data) }) }
-	purpose := t.classifyTransfer(first)
+	purpose := t.host.ClassifyTransfer(first)
 	// parts has the data of the continued messages since the last complete chunk.
 	var parts []byte
 	for sequence := uint64(0); ; sequence++ {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -32,23 +31,6 @@ const refusalMemory = time.Hour
 type refusedMove struct {
 	replicaID uint64
 	refusedAt time.Time
-}
-
-func (t *Transfers) classifyTransfer(first *wire.SnapshotChunk) Purpose {
-	descriptor := first.State.Shard
-	if t.host.HasShardData(descriptor.ShardId) {
-		return ReplacesRows
-	}
-	otherVoterCount := 0
-	for _, replica := range descriptor.Replicas {
-		if replica.IsVoter() && replica.Id != first.ToReplicaId {
-			otherVoterCount++
-		}
-	}
-	if otherVoterCount < topology.ReplicationFactor {
-		return RepairsShard
-	}
-	return MovesReplica
 }
 
 // checkSpace refuses the retries of a move that did not fit at once, because each would fill the disk as far again.

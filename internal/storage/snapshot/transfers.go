@@ -48,8 +48,8 @@ type Config struct {
 type Host interface {
 	// IsCongested reports whether background work should yield to requests.
 	IsCongested() bool
-	// HasShardData reports whether a snapshot of shardID would replace stored rows.
-	HasShardData(shardID uint64) bool
+	// ClassifyTransfer takes the first message of an incoming transfer.
+	ClassifyTransfer(first *wire.SnapshotChunk) Purpose
 	// CheckSpace returns nil if the disk has room for a chunk of chunkBytes.
 	CheckSpace(chunkBytes int, purpose Purpose) error
 	// InstallSnapshot takes the finished receiver of the transfer that began with first. It may block.
