@@ -316,7 +316,9 @@ type KeyedRecord struct {
 	// operation_digest comes from the XXH64 of a record from before entry version 4.
 	IsWeakDigest bool `protobuf:"varint,6,opt,name=is_weak_digest,json=isWeakDigest,proto3" json:"is_weak_digest,omitempty"`
 	// Present while the result has user data, so that a purge can find it. hash_range is then the partition's hash.
-	PartitionTag  []byte `protobuf:"bytes,7,opt,name=partition_tag,json=partitionTag,proto3" json:"partition_tag,omitempty"`
+	PartitionTag []byte `protobuf:"bytes,7,opt,name=partition_tag,json=partitionTag,proto3" json:"partition_tag,omitempty"`
+	// Unless 0, the record of an opaque ID is absent from the start of this hour since the Unix epoch.
+	ExpiryHour    uint32 `protobuf:"varint,360,opt,name=expiry_hour,json=expiryHour,proto3" json:"expiry_hour,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +400,13 @@ func (x *KeyedRecord) GetPartitionTag() []byte {
 		return x.PartitionTag
 	}
 	return nil
+}
+
+func (x *KeyedRecord) GetExpiryHour() uint32 {
+	if x != nil {
+		return x.ExpiryHour
+	}
+	return 0
 }
 
 // OpenRangeRequest asks a shard's leader for a snapshot of a prefix of hash_range.
@@ -1248,7 +1257,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x06result\x18\a \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12\"\n" +
 	"\rresult_end_ms\x18\b \x01(\x04R\vresultEndMs\x12#\n" +
 	"\rstrong_digest\x18\t \x01(\fR\fstrongDigest\x12,\n" +
-	"\x05keyed\x18x \x01(\v2\x16.kvgate.v1.KeyedRecordR\x05keyed\"\x8a\x02\n" +
+	"\x05keyed\x18x \x01(\v2\x16.kvgate.v1.KeyedRecordR\x05keyed\"\xac\x02\n" +
 	"\vKeyedRecord\x123\n" +
 	"\n" +
 	"hash_range\x18\x01 \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\x12\x17\n" +
@@ -1257,7 +1266,9 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x04name\x18\x04 \x01(\fR\x04name\x12)\n" +
 	"\x10operation_digest\x18\x05 \x01(\fR\x0foperationDigest\x12$\n" +
 	"\x0eis_weak_digest\x18\x06 \x01(\bR\fisWeakDigest\x12#\n" +
-	"\rpartition_tag\x18\a \x01(\fR\fpartitionTag\"\x94\x02\n" +
+	"\rpartition_tag\x18\a \x01(\fR\fpartitionTag\x12 \n" +
+	"\vexpiry_hour\x18\xe8\x02 \x01(\rR\n" +
+	"expiryHour\"\x94\x02\n" +
 	"\x10OpenRangeRequest\x123\n" +
 	"\n" +
 	"hash_range\x18\x01 \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\x12!\n" +

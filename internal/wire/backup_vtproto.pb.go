@@ -133,6 +133,7 @@ func (m *KeyedRecord) CloneVT() *KeyedRecord {
 	r.IdKind = m.IdKind
 	r.MaxIdTimeMs = m.MaxIdTimeMs
 	r.IsWeakDigest = m.IsWeakDigest
+	r.ExpiryHour = m.ExpiryHour
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -627,6 +628,9 @@ func (this *KeyedRecord) EqualVT(that *KeyedRecord) bool {
 		return false
 	}
 	if string(this.PartitionTag) != string(that.PartitionTag) {
+		return false
+	}
+	if this.ExpiryHour != that.ExpiryHour {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1427,6 +1431,13 @@ func (m *KeyedRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiryHour != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryHour))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.PartitionTag) > 0 {
 		i -= len(m.PartitionTag)
@@ -2365,6 +2376,9 @@ func (m *KeyedRecord) SizeVT() (n int) {
 	l = len(m.PartitionTag)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpiryHour != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryHour))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3587,6 +3601,25 @@ func (m *KeyedRecord) UnmarshalVT(dAtA []byte) error {
 				m.PartitionTag = []byte{}
 			}
 			iNdEx = postIndex
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryHour", wireType)
+			}
+			m.ExpiryHour = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryHour |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6066,6 +6099,25 @@ func (m *KeyedRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PartitionTag = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryHour", wireType)
+			}
+			m.ExpiryHour = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryHour |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1181,9 +1181,14 @@ type Request struct {
 	StartedActionCount uint32 `protobuf:"varint,70,opt,name=started_action_count,json=startedActionCount,proto3" json:"started_action_count,omitempty"`
 	RefusedActionCount uint32 `protobuf:"varint,71,opt,name=refused_action_count,json=refusedActionCount,proto3" json:"refused_action_count,omitempty"`
 	// Set by gateways, exactly if namespace_id has ShardKeyNamespaceBit. It reaches the state machine through the log.
-	ShardKey      *ShardKey `protobuf:"bytes,220,opt,name=shard_key,json=shardKey,proto3" json:"shard_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardKey *ShardKey `protobuf:"bytes,220,opt,name=shard_key,json=shardKey,proto3" json:"shard_key,omitempty"`
+	// A leader sets the next three fields in a log entry, from entry version 5 on. The first two are those of the Namespace.
+	OpaqueIdRetentionHours uint32 `protobuf:"varint,360,opt,name=opaque_id_retention_hours,json=opaqueIdRetentionHours,proto3" json:"opaque_id_retention_hours,omitempty"`
+	RejectsOpaqueIds       bool   `protobuf:"varint,361,opt,name=rejects_opaque_ids,json=rejectsOpaqueIds,proto3" json:"rejects_opaque_ids,omitempty"`
+	// Unless 0, no opaque request ID of the operations had a record at this applied index. It only saves lookups.
+	UnrecordedIndex uint64 `protobuf:"varint,362,opt,name=unrecorded_index,json=unrecordedIndex,proto3" json:"unrecorded_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -1382,6 +1387,27 @@ func (x *Request) GetShardKey() *ShardKey {
 		return x.ShardKey
 	}
 	return nil
+}
+
+func (x *Request) GetOpaqueIdRetentionHours() uint32 {
+	if x != nil {
+		return x.OpaqueIdRetentionHours
+	}
+	return 0
+}
+
+func (x *Request) GetRejectsOpaqueIds() bool {
+	if x != nil {
+		return x.RejectsOpaqueIds
+	}
+	return false
+}
+
+func (x *Request) GetUnrecordedIndex() uint64 {
+	if x != nil {
+		return x.UnrecordedIndex
+	}
+	return 0
 }
 
 // ShardKey selects the field of a partition key that decides its shard; see shard_key.go.
@@ -2378,7 +2404,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x06result\x18\x03 \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12?\n" +
 	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\x12\x1f\n" +
 	"\vrecord_name\x18x \x01(\fR\n" +
-	"recordName\"\xed\a\n" +
+	"recordName\"\x84\t\n" +
 	"\aRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
 	"\fnamespace_id\x18\x02 \x01(\rR\vnamespaceId\x12\x1d\n" +
@@ -2410,7 +2436,10 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"read_query\x182 \x01(\v2\x14.kvgate.v1.ReadQueryR\treadQuery\x120\n" +
 	"\x14started_action_count\x18F \x01(\rR\x12startedActionCount\x120\n" +
 	"\x14refused_action_count\x18G \x01(\rR\x12refusedActionCount\x121\n" +
-	"\tshard_key\x18\xdc\x01 \x01(\v2\x13.kvgate.v1.ShardKeyR\bshardKey\">\n" +
+	"\tshard_key\x18\xdc\x01 \x01(\v2\x13.kvgate.v1.ShardKeyR\bshardKey\x12:\n" +
+	"\x19opaque_id_retention_hours\x18\xe8\x02 \x01(\rR\x16opaqueIdRetentionHours\x12-\n" +
+	"\x12rejects_opaque_ids\x18\xe9\x02 \x01(\bR\x10rejectsOpaqueIds\x12*\n" +
+	"\x10unrecorded_index\x18\xea\x02 \x01(\x04R\x0funrecordedIndex\">\n" +
 	"\bShardKey\x12\x1c\n" +
 	"\tseparator\x18\x01 \x01(\tR\tseparator\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\rR\x05field\"w\n" +

@@ -282,6 +282,9 @@ func (m *Request) CloneVT() *Request {
 	r.StartedActionCount = m.StartedActionCount
 	r.RefusedActionCount = m.RefusedActionCount
 	r.ShardKey = m.ShardKey.CloneVT()
+	r.OpaqueIdRetentionHours = m.OpaqueIdRetentionHours
+	r.RejectsOpaqueIds = m.RejectsOpaqueIds
+	r.UnrecordedIndex = m.UnrecordedIndex
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*Operation, len(rhs))
 		for k, v := range rhs {
@@ -984,6 +987,15 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if !this.ShardKey.EqualVT(that.ShardKey) {
+		return false
+	}
+	if this.OpaqueIdRetentionHours != that.OpaqueIdRetentionHours {
+		return false
+	}
+	if this.RejectsOpaqueIds != that.RejectsOpaqueIds {
+		return false
+	}
+	if this.UnrecordedIndex != that.UnrecordedIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2084,6 +2096,32 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnrecordedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnrecordedIndex))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.RejectsOpaqueIds {
+		i--
+		if m.RejectsOpaqueIds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.OpaqueIdRetentionHours != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpaqueIdRetentionHours))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ShardKey != nil {
 		size, err := m.ShardKey.MarshalToSizedBufferVT(dAtA[:i])
@@ -3444,6 +3482,15 @@ func (m *Request) SizeVT() (n int) {
 	if m.ShardKey != nil {
 		l = m.ShardKey.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OpaqueIdRetentionHours != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpaqueIdRetentionHours))
+	}
+	if m.RejectsOpaqueIds {
+		n += 3
+	}
+	if m.UnrecordedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnrecordedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5971,6 +6018,64 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpaqueIdRetentionHours", wireType)
+			}
+			m.OpaqueIdRetentionHours = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpaqueIdRetentionHours |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 361:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectsOpaqueIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RejectsOpaqueIds = bool(v != 0)
+		case 362:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnrecordedIndex", wireType)
+			}
+			m.UnrecordedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnrecordedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10200,6 +10305,64 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpaqueIdRetentionHours", wireType)
+			}
+			m.OpaqueIdRetentionHours = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpaqueIdRetentionHours |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 361:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectsOpaqueIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RejectsOpaqueIds = bool(v != 0)
+		case 362:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnrecordedIndex", wireType)
+			}
+			m.UnrecordedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnrecordedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
