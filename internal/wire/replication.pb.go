@@ -670,6 +670,8 @@ type Command struct {
 	LaterClockMs uint64 `protobuf:"varint,9,opt,name=later_clock_ms,json=laterClockMs,proto3" json:"later_clock_ms,omitempty"`
 	// Added to ShardNamespaces.dropped before the requests apply. It needs entry version 5.
 	DroppedNamespaces *NamespaceSet `protobuf:"bytes,160,opt,name=dropped_namespaces,json=droppedNamespaces,proto3" json:"dropped_namespaces,omitempty"`
+	// The keys of hash headers, each of which is deleted if its Redis key has no live row. It needs entry version 5.
+	UnusedHashHeaders [][]byte `protobuf:"bytes,360,rep,name=unused_hash_headers,json=unusedHashHeaders,proto3" json:"unused_hash_headers,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -763,6 +765,13 @@ func (x *Command) GetLaterClockMs() uint64 {
 func (x *Command) GetDroppedNamespaces() *NamespaceSet {
 	if x != nil {
 		return x.DroppedNamespaces
+	}
+	return nil
+}
+
+func (x *Command) GetUnusedHashHeaders() [][]byte {
+	if x != nil {
+		return x.UnusedHashHeaders
 	}
 	return nil
 }
@@ -2127,7 +2136,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12/\n" +
-	"\x05floor\x18\x04 \x01(\v2\x19.kvgate.v1.MinLogPositionR\x05floor\"\x86\x03\n" +
+	"\x05floor\x18\x04 \x01(\v2\x19.kvgate.v1.MinLogPositionR\x05floor\"\xb7\x03\n" +
 	"\aCommand\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12.\n" +
 	"\brequests\x18\x03 \x03(\v2\x12.kvgate.v1.RequestR\brequests\x12)\n" +
@@ -2138,7 +2147,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x0fmigrate_records\x18\a \x01(\bR\x0emigrateRecords\x12(\n" +
 	"\x10min_last_version\x18\b \x01(\x04R\x0eminLastVersion\x12$\n" +
 	"\x0elater_clock_ms\x18\t \x01(\x04R\flaterClockMs\x12G\n" +
-	"\x12dropped_namespaces\x18\xa0\x01 \x01(\v2\x17.kvgate.v1.NamespaceSetR\x11droppedNamespaces\"\xad\x01\n" +
+	"\x12dropped_namespaces\x18\xa0\x01 \x01(\v2\x17.kvgate.v1.NamespaceSetR\x11droppedNamespaces\x12/\n" +
+	"\x13unused_hash_headers\x18\xe8\x02 \x03(\fR\x11unusedHashHeaders\"\xad\x01\n" +
 	"\x13ConfigurationChange\x122\n" +
 	"\x15expected_config_index\x18\x02 \x01(\x04R\x13expectedConfigIndex\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x120\n" +

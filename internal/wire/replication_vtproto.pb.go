@@ -239,6 +239,15 @@ func (m *Command) CloneVT() *Command {
 		}
 		r.Requests = tmpContainer
 	}
+	if rhs := m.UnusedHashHeaders; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.UnusedHashHeaders = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -960,6 +969,15 @@ func (this *Command) EqualVT(that *Command) bool {
 	}
 	if !this.DroppedNamespaces.EqualVT(that.DroppedNamespaces) {
 		return false
+	}
+	if len(this.UnusedHashHeaders) != len(that.UnusedHashHeaders) {
+		return false
+	}
+	for i, vx := range this.UnusedHashHeaders {
+		vy := that.UnusedHashHeaders[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2149,6 +2167,17 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnusedHashHeaders) > 0 {
+		for iNdEx := len(m.UnusedHashHeaders) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnusedHashHeaders[iNdEx])
+			copy(dAtA[i:], m.UnusedHashHeaders[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnusedHashHeaders[iNdEx])))
+			i--
+			dAtA[i] = 0x16
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.DroppedNamespaces != nil {
 		size, err := m.DroppedNamespaces.MarshalToSizedBufferVT(dAtA[:i])
@@ -3706,6 +3735,12 @@ func (m *Command) SizeVT() (n int) {
 	if m.DroppedNamespaces != nil {
 		l = m.DroppedNamespaces.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.UnusedHashHeaders) > 0 {
+		for _, b := range m.UnusedHashHeaders {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5852,6 +5887,38 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if err := m.DroppedNamespaces.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 360:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusedHashHeaders", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnusedHashHeaders = append(m.UnusedHashHeaders, make([]byte, postIndex-iNdEx))
+			copy(m.UnusedHashHeaders[len(m.UnusedHashHeaders)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -10557,6 +10624,37 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.DroppedNamespaces.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 360:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnusedHashHeaders", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnusedHashHeaders = append(m.UnusedHashHeaders, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
