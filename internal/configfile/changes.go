@@ -1,6 +1,7 @@
 package configfile
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,7 +26,7 @@ func ListChanges(current, next *wire.ClusterConfig) []string {
 		case !exists:
 			changes = append(changes, "- "+name+oldText)
 		case oldText != newText:
-			changes = append(changes, "~ "+name+oldText+" ->"+newText)
+			changes = append(changes, "~ "+name+cmp.Or(oldText, " {}")+" ->"+cmp.Or(newText, " {}"))
 		}
 	}
 	return changes
@@ -47,11 +48,14 @@ func describeEntries(config *wire.ClusterConfig) map[string]string {
 		describeSetting("max_count", limits.GetMaxCount()),
 	)
 	for _, namespace := range config.Namespaces {
-		settings := ""
+		var shardKey string
 		if namespace.ShardKey != nil {
-			settings = describeSettings("shard_key: " + namespace.ShardKey.Format())
+			shardKey = namespace.ShardKey.Format()
 		}
-		entries["namespace "+namespace.Name] = settings
+		entries["namespace "+namespace.Name] = strings.TrimSuffix(describeSettings(
+			describeSetting("shard_key", shardKey),
+			describeSetting("opaque_request_ids", namespace.FormatOpaqueIDPolicy()),
+		), " {}")
 	}
 	for _, tenant := range config.Tenants {
 		entries["tenant "+tenant.Name] = describeSettings(

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -93,8 +94,12 @@ func (f *File) addLine(err error) error {
 
 func (d *document) buildConfig() (config *wire.ClusterConfig, err error) {
 	config = &wire.ClusterConfig{Revision: readPositive(&err, d.Revision, "revision")}
-	for _, entry := range d.Namespaces {
-		config.Namespaces = append(config.Namespaces, entry.buildNamespace())
+	for index, entry := range d.Namespaces {
+		built := entry.buildNamespace()
+		if policyErr := built.SetOpaqueIDPolicy(cmp.Or(entry.OpaqueRequestIDs, wire.OpaqueIDsPermanent)); policyErr != nil && err == nil {
+			err = &topology.ConfigError{Path: []string{"namespaces", strconv.Itoa(index), "opaque_request_ids"}, Message: policyErr.Error()}
+		}
+		config.Namespaces = append(config.Namespaces, built)
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.Tenants)) {
 		entry := d.Tenants[name]

@@ -8,6 +8,8 @@ type namespace namespaceSettings
 type namespaceSettings struct {
 	Name     string    `yaml:"name"`
 	ShardKey *shardKey `yaml:"shard_key,omitempty,flow"`
+	// OpaqueRequestIDs is empty for the default.
+	OpaqueRequestIDs string `yaml:"opaque_request_ids,omitempty"`
 }
 
 type shardKey struct {
@@ -25,7 +27,7 @@ func (n *namespace) UnmarshalYAML(decode func(any) error) error {
 
 // MarshalYAML returns only the name of a namespace without settings.
 func (n namespace) MarshalYAML() (any, error) {
-	if n.ShardKey == nil {
+	if n.ShardKey == nil && n.OpaqueRequestIDs == "" {
 		return n.Name, nil
 	}
 	return namespaceSettings(n), nil
@@ -40,7 +42,7 @@ func (n namespace) buildNamespace() *wire.Namespace {
 }
 
 func formatNamespace(source *wire.Namespace) namespace {
-	formatted := namespace{Name: source.Name}
+	formatted := namespace{Name: source.Name, OpaqueRequestIDs: source.FormatOpaqueIDPolicy()}
 	if source.ShardKey != nil {
 		formatted.ShardKey = &shardKey{Separator: source.ShardKey.Separator, Field: source.ShardKey.Field}
 	}

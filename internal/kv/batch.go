@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -48,6 +49,8 @@ type Batch struct {
 	compactedPrefixes [][]byte
 	// purgedHashes has the hashes of the partitions that the batch has purged.
 	purgedHashes map[uint64]bool
+	// deletionPrefixes are those of the expiry requests that the batch's deletes need.
+	deletionPrefixes [][]byte
 	// changesCursor is set if the batch writes or deletes the cursor of an entry that is committed in parts.
 	changesCursor bool
 	// pointDeletionBytes counts toward maxPointDeletionBytes.
@@ -64,6 +67,8 @@ type applyState struct {
 	// laterClockMs is that of the current command.
 	laterClockMs uint64
 	progress     entryProgress
+	// opaqueIDs is from the current request.
+	opaqueIDs opaqueIDOptions
 	// takenFragmentCount is the number of staged fragments that the end of the current entry deletes.
 	takenFragmentCount uint32
 	// resultBytes is the cost of the results that the caller holds. It is local to the leader.
@@ -151,6 +156,11 @@ func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [
 			return nil, err
 		}
 	}
+	if b.progress.OperationCount == 0 {
+		if err := b.deleteUnusedHeaders(command.UnusedHashHeaders); err != nil {
+			return nil, err
+		}
+	}
 	if needResults {
 		results = make([][]*wire.Result, len(command.Requests))
 	}
@@ -160,6 +170,7 @@ func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [
 			results[requestIndex] = make([]*wire.Result, len(request.Operations))
 		}
 		current := newAppliedRequest(request, needResults)
+		b.opaqueIDs = opaqueIDOptions{request.OpaqueIdRetentionHours, request.RejectsOpaqueIds, request.UnrecordedIndex}
 		for operationIndex, operation := range request.Operations {
 			// A part that was committed before a restart has applied the first operations.
 			if position++; position <= b.progress.OperationCount {
@@ -225,6 +236,7 @@ func (b *Batch) Commit() error {
 	if err == nil {
 		b.memory.cacheUpdate.Finish(&sh.applyBuffers)
 		b.memory.release()
+		sh.expiry.publishRequests()
 	}
 	b.view.pendingRows.release()
 	*b = Batch{}
@@ -267,11 +279,13 @@ func (b *Batch) writeTo(batch *pebble.Batch) error {
 	// In key order, the memtable inserts share most of their search path.
 	b.view.pendingRecords.sortRecords()
 	for key, encoded := range b.view.pendingRecords.listRecords() {
-		if err := batch.Set(key, encoded, nil); err != nil {
+		if err := errors.Join(batch.Set(key, encoded, nil), writeExpiryRequest(batch, b.fileRecordRequest(key, encoded))); err != nil {
 			return err
 		}
 	}
-	if err := b.writeRecordExpiry(batch); err != nil {
+	var err error
+	b.fileDeletionRequests(func(key []byte) { err = errors.Join(err, writeExpiryRequest(batch, key)) })
+	if err := errors.Join(err, b.writeRecordExpiry(batch)); err != nil {
 		return err
 	}
 	if err := b.writeConvertedDeletion(batch); err != nil {
@@ -294,7 +308,7 @@ func (b *Batch) writeOverlay(batch *pebble.Batch, changes *overlay) error {
 
 func (b *Batch) writeRow(batch *pebble.Batch, key []byte, pending layout.Row) error {
 	b.memory.cacheUpdate.ChangeRow(key, pending)
-	return b.writeRowTo(batch, key, pending)
+	return errors.Join(b.writeRowTo(batch, key, pending), writeExpiryRequest(batch, b.fileRowRequest(key, pending)))
 }
 
 func (b *Batch) writePrefixDeletion(batch *pebble.Batch, prefix []byte) error {

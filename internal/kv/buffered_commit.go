@@ -43,10 +43,20 @@ func (b *Batch) addWritesTo(list *engine.WriteList) {
 	for key, pending := range b.view.pendingRows.listRows() {
 		b.memory.cacheUpdate.ChangeRow(key, pending)
 		list.AddWrite(getBufferGroup(key), key, b.encodeRowHeader(key, pending), pending.Value)
+		addExpiryRequest(list, b.fileRowRequest(key, pending))
 	}
 	b.memory.cacheUpdate.UpdateDeadRanges()
 	for key, encoded := range b.view.pendingRecords.listRecords() {
 		list.AddWrite(getBufferGroup(key), key, nil, encoded)
+		addExpiryRequest(list, b.fileRecordRequest(key, encoded))
+	}
+	b.fileDeletionRequests(func(key []byte) { addExpiryRequest(list, key) })
+}
+
+// addExpiryRequest takes a result of expiryQueue.fileRequest. Nothing looks a request up, so they all share one group.
+func addExpiryRequest(list *engine.WriteList, key []byte) {
+	if key != nil {
+		list.AddWrite(0, key, nil, expiryRequestValue)
 	}
 }
 

@@ -39,7 +39,8 @@ func TestExpiredRowIsDeletedOnlyAfterTheStateThatExpiresIt(t *testing.T) {
 	f.apply(withOptions(newPut("user", "key", "value"), &wire.OperationOptions{TtlMs: 1000}))
 	requireNoError(t, f.store.Flush())
 	f.advanceTime(time.Second)
-	requireNoError(t, f.shard.DeleteExpired([][]byte{testNamespace.locatePartition([]byte("user")).encodeRowKey([]byte("key"))}))
+	key := testNamespace.locatePartition([]byte("user")).encodeRowKey([]byte("key"))
+	f.completeStep(&ExpiryStep{shard: f.shard, deadKeys: []deadKey{{key: key, version: 1}}})
 	// Pebble also flushes by itself, without a drain.
 	requireNoError(t, f.store.db.Flush())
 	if restarted := f.crash(); restarted.countStoredKeys() != 0 || restarted.shard.State().TimeMs != f.timeMs {

@@ -52,7 +52,7 @@ func TestCachedScansMatchUncachedScans(t *testing.T) {
 		case choice < 23:
 			f.advanceTime(time.Millisecond)
 		case choice < 24:
-			requireNoError(t, f.shard.DeleteExpired(f.findExpiredKeys(100)))
+			f.deleteExpired()
 			f.shard.cache = f.store.rowCache.NewShard()
 		case choice < 85:
 			read = withOptions(newOperation(wire.OpScan, partitionKey, drawKey(1)), &wire.OperationOptions{Limit: uint32(1 + random.IntN(8)), Reverse: random.IntN(4) > 0})

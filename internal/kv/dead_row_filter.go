@@ -42,6 +42,24 @@ func (f *deadRowFilter) isDead(key []byte, stored layout.Row) (bool, error) {
 	return !f.header.IsLive(f.state.TimeMs) || !rediscmd.DecodeListExtent(f.header.Value).Contains(row.Position), nil
 }
 
+// examineKey takes a row or the record of an opaque ID. version tells its value from later ones, and expiresAtMs is its
+// effective expiry time, or 0.
+func (f *deadRowFilter) examineKey(key, value []byte) (version, expiresAtMs uint64, isDead bool, err error) {
+	if key[0] == tableKeyedOpaqueRecords {
+		expiresAtMs, err = getRecordExpiryMs(key, value)
+		return expiresAtMs, expiresAtMs, expiresAtMs != 0 && expiresAtMs <= f.state.TimeMs, err
+	}
+	stored, err := decodeStoredRow(key, value)
+	if err != nil {
+		return 0, 0, false, err
+	}
+	resolved, err := f.resolveRow(key, stored)
+	if isDead = resolved.IsExpired(f.state.TimeMs); err == nil && wire.IsListNamespace(layout.GetNamespaceID(key)) {
+		isDead, err = f.isDead(key, stored)
+	}
+	return stored.Version, resolved.ExpiresAtMs, isDead && err == nil, err
+}
+
 // resolveRow returns stored with its effective version and expiry time.
 func (f *deadRowFilter) resolveRow(key []byte, stored layout.Row) (layout.Row, error) {
 	if f.state.HashHeaderNamespaces&getNamespaceBit(layout.GetNamespaceID(key)) == 0 {

@@ -76,7 +76,7 @@ func (p *replicaPair) compareResults(logOffset int, results [][]*wire.Result) {
 func (p *replicaPair) catchUp() {
 	for p.subject.shard.State().AppliedIndex < uint64(len(p.log)) {
 		if p.applyBatch(); p.IntN(2) == 0 {
-			requireNoError(p.t, p.subject.shard.DeleteExpired(p.subject.findExpiredKeys(100)))
+			p.subject.deleteExpired()
 			p.subject.addRowChecksums(1)
 		}
 		for range p.IntN(6) {

@@ -192,15 +192,40 @@ func (f *fixture) installChunks(state *wire.ShardState, chunks [][]byte) error {
 	return err
 }
 
-// findExpiredKeys returns all expired keys, in steps of maxRows.
-func (f *fixture) findExpiredKeys(maxRows int) (expired [][]byte) {
-	for cursor := []byte(nil); ; {
-		keys, next, err := f.shard.FindExpired(cursor, maxRows)
-		requireNoError(f.t, err)
-		if expired, cursor = append(expired, keys...), next; cursor == nil {
-			return expired
-		}
+// startFullSweep returns a sweep that examines every key, whatever requests are due.
+func (f *fixture) startFullSweep() *ExpirySweep {
+	sweep := f.shard.NewExpirySweep()
+	sweep.indexCursor = []byte{}
+	return sweep
+}
+
+// findExpired returns the first step of a full sweep.
+func (f *fixture) findExpired() *ExpiryStep {
+	step, err := f.startFullSweep().FindExpired()
+	requireNoError(f.t, err)
+	return step
+}
+
+func (f *fixture) completeStep(step *ExpiryStep) {
+	for !step.IsComplete() {
+		requireNoError(f.t, step.DeleteExpired(64))
 	}
+}
+
+// runSweep runs until nothing is due, and returns the headers that a leader would propose to delete.
+func (f *fixture) runSweep(sweep *ExpirySweep) (unusedHeaders [][]byte) {
+	for {
+		step, err := sweep.FindExpired()
+		if requireNoError(f.t, err); step == nil {
+			return unusedHeaders
+		}
+		f.completeStep(step)
+		unusedHeaders = append(unusedHeaders, step.UnusedHashHeaders...)
+	}
+}
+
+func (f *fixture) deleteExpired() {
+	f.runSweep(f.startFullSweep())
 }
 
 func (f *fixture) countStoredKeys() (keyCount int) {

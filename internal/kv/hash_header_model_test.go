@@ -175,10 +175,9 @@ func (m *hashModel) disturbSubject() {
 		requireNoError(m.t, m.subject.store.Flush())
 		m.subject = m.subject.crash()
 	case 2, 3:
-		requireNoError(m.t, m.subject.shard.DeleteExpired(m.subject.findExpiredKeys(100)))
+		m.subject.deleteExpired()
 	case 4, 5:
-		keys := slices.DeleteFunc(m.subject.findExpiredKeys(100), func([]byte) bool { return m.IntN(3) == 0 })
-		requireNoError(m.t, m.subject.shard.DeleteExpired(keys))
+		requireNoError(m.t, m.subject.findExpired().DeleteExpired(1+m.IntN(4)))
 	case 6:
 		m.compareBackups()
 	case 7:

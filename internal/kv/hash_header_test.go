@@ -48,7 +48,7 @@ func TestLargeHashRenewsAndRemovesItsExpiry(t *testing.T) {
 				t.Fatalf("written_row_count=%d, expected 1", count)
 			}
 			f.advanceTime(9 * time.Second)
-			requireNoError(t, f.shard.DeleteExpired(f.findExpiredKeys(100)))
+			f.deleteExpired()
 			f.requireFieldExpiry(formatSortKey(3), startTimeMs+10_000)
 			requireReplies(t, f.apply(newProgram(0, "hset k new 1", "persist k"))[0], ":1 :1")
 			f.advanceTime(time.Hour)
@@ -79,7 +79,7 @@ func TestHashLeavesNoRows(t *testing.T) {
 		f := newHashHeaderFixture(t)
 		f.apply(newProgram(0, "hset k a 1", "expire k 100", "hset k b 2"), newProgram(0, commands...))
 		f.advanceTime(time.Second)
-		requireNoError(t, f.shard.DeleteExpired(f.findExpiredKeys(100)))
+		f.deleteExpired()
 		if count := f.countStoredKeys(); count != 0 {
 			t.Errorf("commands=%q: stored_key_count=%d, expected 0", commands, count)
 		}
@@ -145,7 +145,7 @@ func TestConcurrentReadsSeeNoFieldOfAnExpiredHash(t *testing.T) {
 	for generation := range 1000 {
 		f.apply(newProgram(0, "hset k "+formatSortKey(generation)+" v", "expire k 1"))
 		if f.advanceTime(time.Second); generation%3 == 0 {
-			requireNoError(t, f.shard.DeleteExpired(f.findExpiredKeys(100)))
+			f.deleteExpired()
 		}
 	}
 	isDone.Store(true)

@@ -17,8 +17,10 @@ const (
 	keyedFlagLongDigest byte = 1 << 3
 	// keyedFlagWeakDigest marks a requestDigest.weak.
 	keyedFlagWeakDigest byte = 1 << 4
-	// keyedFlagOwner marks a record with a resultOwner. The higher bits are reserved.
+	// keyedFlagOwner marks a record with a resultOwner.
 	keyedFlagOwner byte = 1 << 5
+	// keyedFlagExpiry marks a record with an expiryHour. The highest bit is reserved.
+	keyedFlagExpiry byte = 1 << 6
 )
 
 const partitionTagBytes = 8
@@ -63,6 +65,10 @@ func (r *record) appendKeyedEncoding(buffer, key []byte) (_ []byte, err error) {
 	start := len(buffer)
 	buffer = append(buffer, make([]byte, crc32.Size+1)...)
 	var flags byte
+	if r.expiryHour != 0 {
+		flags |= keyedFlagExpiry
+		buffer = binary.BigEndian.AppendUint32(buffer, r.expiryHour)
+	}
 	if r.owner.isSet {
 		flags |= keyedFlagOwner
 		buffer = append(binary.BigEndian.AppendUint64(buffer, r.owner.hash), r.owner.tag[:]...)
@@ -99,7 +105,12 @@ func decodeKeyedRecord(key, encoded []byte) (*record, error) {
 	}
 	flags, rest := encoded[crc32.Size], encoded[crc32.Size+1:]
 	decoded := &record{isFence: flags&recordFlagFence != 0, isDetached: flags&recordFlagDetached != 0, isShared: flags&recordFlagShared != 0}
-	isValid := flags < keyedFlagOwner<<1
+	isValid := flags < keyedFlagExpiry<<1
+	if flags&keyedFlagExpiry != 0 {
+		decoded.expiryHour = peekExpiryHour(encoded)
+		isValid = isValid && decoded.expiryHour != 0
+		rest = rest[min(hourBytes, len(rest)):]
+	}
 	if isValid && flags&keyedFlagOwner != 0 {
 		decoded.owner, rest, isValid = cutResultOwner(rest)
 	}
@@ -127,6 +138,14 @@ func decodeKeyedRecord(key, encoded []byte) (*record, error) {
 		return nil, fmt.Errorf("decode the result of a request record: %w", err)
 	}
 	return decoded, nil
+}
+
+// peekExpiryHour returns the expiryHour of an encoded keyed record, without verifying it.
+func peekExpiryHour(encoded []byte) uint32 {
+	if len(encoded) < crc32.Size+1+hourBytes || encoded[crc32.Size]&keyedFlagExpiry == 0 {
+		return 0
+	}
+	return binary.BigEndian.Uint32(encoded[crc32.Size+1:])
 }
 
 func cutResultOwner(encoded []byte) (owner resultOwner, rest []byte, ok bool) {

@@ -35,7 +35,7 @@ func (r recordReader) findRecord(address *recordAddress, retried *wire.Operation
 // getKeyedRecord is findRecord for the record at key.
 func (r recordReader) getKeyedRecord(key []byte) (*record, error) {
 	stored, err := r.getRecord(key)
-	if stored == nil || err != nil {
+	if stored == nil || err != nil || stored.isExpired(r.state.TimeMs) {
 		return nil, err
 	}
 	return stored, r.completeKeyedRecord(key, stored)

@@ -21,6 +21,7 @@ const (
 	tableCompactions byte = 0x04
 	// tablePurgeCompactions directly follows tableCompactions, so that the requests that are due form one key range.
 	tablePurgeCompactions byte = 0x05
+	tableExpiryRequests   byte = 0x06
 	tableRows             byte = 0x10
 	// These have the legacy records.
 	tableNativeRecords byte = 0x20

@@ -111,9 +111,14 @@ func (r recordReader) findKeyedRecordKeys(id requestID, namespaceID uint32, sear
 	for position := getBucketPosition(searchRange.First, r.state.Shard.HashRange); ; {
 		prefix = id.appendIDDigest(records.appendNamespace(prefix[:0], position, namespaceID), position)
 		key, err := r.seekRecordKey(prefix)
-		for ; err == nil && bytes.HasPrefix(key, prefix); key, err = r.seekRecordKey(layout.GetSuccessor(keys[len(keys)-1])) {
-			if keys = append(keys, bytes.Clone(key)); len(keys) > 1 {
-				return keys, nil
+		for ; err == nil && bytes.HasPrefix(key, prefix); key, err = r.seekRecordKey(layout.GetSuccessor(key)) {
+			key = bytes.Clone(key)
+			stored, err := r.getKeyedRecord(key)
+			if stored != nil {
+				keys = append(keys, key)
+			}
+			if err != nil || len(keys) > 1 {
+				return keys, err
 			}
 		}
 		if err != nil || key == nil || bytes.Compare(key, upper) >= 0 || position|bucketMask >= searchRange.Last {

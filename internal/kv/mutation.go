@@ -118,6 +118,8 @@ func (b *Batch) applySingleMutation(target partition, operation *wire.Operation)
 	if len(operation.SortKey) == 0 && wire.RuleLists.IsActive(b.state.EntryVersion) {
 		target.namespaceID |= wire.ListNamespaceBit
 		b.view.pendingRows.deletePrefix(target.encodeRowKey(nil))
+	} else {
+		b.noteRowDeletion(key)
 	}
 	return &wire.Result{}, nil
 }
@@ -125,7 +127,7 @@ func (b *Batch) applySingleMutation(target partition, operation *wire.Operation)
 func (b *Batch) applyRowMutation(key []byte, operation *wire.Operation) (*wire.Result, error) {
 	options := operation.Options
 	var previous layout.Row
-	if operation.Type != wire.OpPut || options.GetIfVersion() != 0 || options.GetIfAbsent() || options.GetIfPresent() {
+	if readsRow(operation) {
 		stored, err := b.getRow(key)
 		if err != nil {
 			return nil, err
@@ -151,6 +153,7 @@ func (b *Batch) applyRowMutation(key []byte, operation *wire.Operation) (*wire.R
 	case wire.OpDelete:
 		if previous.Version != 0 {
 			b.endWatchRow(key)
+			b.noteRowDeletion(key)
 			b.view.pendingRows.setRow(key, layout.Row{})
 		}
 		return &wire.Result{Version: previous.Version}, nil

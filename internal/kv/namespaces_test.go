@@ -134,8 +134,8 @@ func TestRestoreWritesOnlyItsNamespaceAndOnlyUntilItFinishes(t *testing.T) {
 	f.requireNamespaceStep(wire.CodeConditionFailed, element)
 	f.requireNamespaceStep(wire.CodeOK, start)
 	f.requireNamespaceStep(wire.CodeOK, element)
-	if keys := f.findExpiredKeys(10); len(keys) > 0 {
-		t.Fatalf("keys=%q are dead before their header is loaded", keys)
+	if count := f.findExpired().CountDeadKeys(); count > 0 {
+		t.Fatalf("%d keys are dead before their header is loaded", count)
 	}
 	f.requireNamespaceStep(wire.CodeOK, header)
 	f.requireNamespaceStep(wire.CodeConditionFailed,

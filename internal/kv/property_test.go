@@ -222,7 +222,7 @@ func (s *propertyState) compareResult(t *rapid.T, namespaceID uint32, operation 
 func (s *propertyState) exerciseFollower(t *rapid.T) {
 	switch drawFrom(t, "event", "delete expired", "snapshot", "crash", "flush") {
 	case "delete expired":
-		requireNoError(t, s.follower.shard.DeleteExpired(s.follower.findExpiredKeys(3)))
+		s.follower.deleteExpired()
 	case "snapshot":
 		requireNoError(t, s.follower.installChunks(s.leader.shard.State(), s.leader.readChunks(drawFrom(t, "chunk_bytes", 1, 300, 1<<20))))
 	case "crash":

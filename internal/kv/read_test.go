@@ -39,12 +39,13 @@ func TestDeleteExpiredKeepsRewrittenRow(t *testing.T) {
 		return withOptions(newPut("user", formatSortKey(index), "old"), &wire.OperationOptions{TtlMs: 1000})
 	})...)
 	f.advanceTime(time.Second)
-	keys := f.findExpiredKeys(3)
+	step := f.findExpired()
+	deadCount := step.CountDeadKeys()
 	f.apply(newPut("user", formatSortKey(4), "new"))
 	checksum := f.computeChecksum()
-	requireNoError(t, f.shard.DeleteExpired(keys))
-	if keyCount := f.countStoredKeys(); len(keys) != 10 || keyCount != 1 || f.computeChecksum() != checksum {
-		t.Fatalf("found %d expired keys and kept %d keys, expected 10 and 1 with an unchanged checksum", len(keys), keyCount)
+	f.completeStep(step)
+	if keyCount := f.countStoredKeys(); deadCount != 10 || keyCount != 1 || f.computeChecksum() != checksum {
+		t.Fatalf("found %d expired keys and kept %d keys, expected 10 and 1 with an unchanged checksum", deadCount, keyCount)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/kiwave/kvgate/internal/background"
@@ -226,7 +227,7 @@ func (r *SnapshotReceiver) ingestTables() error {
 	// An ingestion that overlaps a memtable waits for its flush, uninterruptibly, while it blocks the
 	// commits of all shards.
 	if replaced != nil {
-		if err := r.store.Flush(); err != nil {
+		if err := r.store.engine.CommitDurably(r.prepareReplacement); err != nil {
 			return err
 		}
 	}
@@ -241,6 +242,11 @@ func (r *SnapshotReceiver) ingestTables() error {
 		}
 	}
 	return r.store.engine.Ingest(r.paths)
+}
+
+// prepareReplacement deletes the index cursor of the stored shard, because the snapshot's keys have no expiry requests.
+func (r *SnapshotReceiver) prepareReplacement(batch *pebble.Batch) error {
+	return batch.Delete(encodeIndexCursorKey(r.state.Shard.ShardId), nil)
 }
 
 // checkRangeUnchanged requires ingestionSlot. It makes the deletion of an overlapping shard durable,

@@ -13,6 +13,40 @@ const (
 	fingerprintBits = 16
 )
 
+// recentSets keeps, in each set, the highest of the summaries that belong in it. A summary is a time or a log index, followed
+// by a fingerprint.
+type recentSets [recentSetCount][recentIDsPerSet]uint64
+
+// addSummary reports whether the summary was absent, and above the lowest one of its set.
+func (s *recentSets) addSummary(hash, order uint64) (isNew bool) {
+	set, summary := &s[hash%recentSetCount], order<<fingerprintBits|hash>>(64-fingerprintBits)
+	lowest := &set[0]
+	for index := range set {
+		if set[index] == summary {
+			return false
+		}
+		if set[index] < *lowest {
+			lowest = &set[index]
+		}
+	}
+	isNew = summary > *lowest
+	*lowest = max(*lowest, summary)
+	return isNew
+}
+
+// mayHaveAbove returns false only if hash has never been added with an order above maxOrder.
+func (s *recentSets) mayHaveAbove(hash, maxOrder uint64) bool {
+	hasEarlier := false
+	for _, summary := range &s[hash%recentSetCount] {
+		if summary>>fingerprintBits <= maxOrder {
+			hasEarlier = true
+		} else if uint16(summary) == uint16(hash>>(64-fingerprintBits)) {
+			return true
+		}
+	}
+	return !hasEarlier
+}
+
 // recentIDs proves that a fresh request ID has no record, which saves a seek in every memtable and
 // level (journal/request-ids.md). It is local to the apply goroutine and changes no result.
 //
@@ -23,7 +57,7 @@ type recentIDs struct {
 	floorMs uint64
 	// endMs is above the time of every recorded ID.
 	endMs uint64
-	sets  *[recentSetCount][recentIDsPerSet]uint64
+	sets  *recentSets
 }
 
 // trackRequestID must be called for each id that the batch records. It reports whether id certainly had no record.
@@ -72,7 +106,7 @@ func newRecentIDs(stored []segment, endMs uint64) *recentIDs {
 	if endMs != 0 {
 		floorMs = min(floorMs, endMs)
 	}
-	return &recentIDs{floorMs: floorMs, endMs: floorMs, sets: new([recentSetCount][recentIDsPerSet]uint64)}
+	return &recentIDs{floorMs: floorMs, endMs: floorMs, sets: new(recentSets)}
 }
 
 // add must be called before id is recorded. It reports whether id certainly had no record.
@@ -81,20 +115,7 @@ func (r *recentIDs) add(id requestID) (isNew bool) {
 		return false
 	}
 	r.endMs = max(r.endMs, id.TimeMs+1)
-	hash := id.computeHash()
-	set, summary := &r.sets[hash%recentSetCount], id.TimeMs<<fingerprintBits|hash>>(64-fingerprintBits)
-	lowest := &set[0]
-	for index := range set {
-		if set[index] == summary {
-			return false
-		}
-		if set[index] < *lowest {
-			lowest = &set[index]
-		}
-	}
-	isNew = summary > *lowest
-	*lowest = max(*lowest, summary)
-	return isNew
+	return r.sets.addSummary(id.computeHash(), id.TimeMs)
 }
 
 // computeHash returns the same value for every spelling of the ID.

@@ -36,6 +36,17 @@ type record struct {
 	isShared bool
 	// owner is set in a keyed record whose result has user data, and in a purge mark.
 	owner resultOwner
+	// expiryHour is 0 unless the record is that of an opaque ID in a namespace with a retention.
+	expiryHour uint32
+}
+
+// getExpiryMs returns the replicated time from which the record is absent, or 0 if it has none of its own.
+func (r *record) getExpiryMs() uint64 {
+	return uint64(r.expiryHour) * hourMs
+}
+
+func (r *record) isExpired(timeMs uint64) bool {
+	return r.expiryHour != 0 && r.getExpiryMs() <= timeMs
 }
 
 func (r *record) isApplied() bool {

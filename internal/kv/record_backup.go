@@ -18,7 +18,7 @@ func (r recordReader) readBackupRecord(key []byte, decoded dataKey, value []byte
 	}
 	stored, err := r.decodeWithSharedResult(key, value)
 	switch {
-	case err != nil:
+	case err != nil || stored.isExpired(r.state.TimeMs):
 		return nil, err
 	case !isKeyedShard:
 		return r.readLegacyBackupRecord(key, decoded, stored)
@@ -57,7 +57,7 @@ func (r recordReader) readLegacyBackupRecord(key []byte, decoded dataKey, stored
 
 // newKeyedBackupRecord returns nil if the record's partition cannot be in hashRange.
 func (r recordReader) newKeyedBackupRecord(key dataKey, stored *record, hashRange *wire.HashRange) *wire.BackupRecord {
-	keyed := &wire.KeyedRecord{Name: key.name}
+	keyed := &wire.KeyedRecord{Name: key.name, ExpiryHour: stored.expiryHour}
 	entry := &wire.BackupRecord{
 		NamespaceId: key.namespaceID, Fence: stored.isFence, OperationType: stored.operationType, Result: stored.result, Keyed: keyed,
 	}
@@ -107,6 +107,7 @@ func (b *Batch) isValidBackupRecord(entry *wire.BackupRecord, hashRange *wire.Ha
 	digestBytes := len(keyed.OperationDigest)
 	return hashRange.Contains(first) && first <= last && last <= min(first|bucketMask, b.state.Shard.HashRange.Last) &&
 		len(keyed.Name) == recordNameBytes && keyed.IdKind <= uint32(wire.RequestIDNative) && keyed.MaxIdTimeMs/hourMs < math.MaxUint32 &&
+		(keyed.ExpiryHour == 0 || keyed.IdKind == uint32(wire.RequestIDOpaque)) &&
 		(entry.Fence || digestBytes == shortDigestBytes || digestBytes == strongDigestBytes) &&
 		(len(keyed.PartitionTag) == 0 || len(keyed.PartitionTag) == partitionTagBytes && first == last && !entry.Fence)
 }
@@ -157,7 +158,8 @@ func (b *Batch) loadKeyedRecord(entry *wire.BackupRecord, loaded record) error {
 	keyed := entry.Keyed
 	id := requestID{RequestIDInfo: wire.RequestIDInfo{Kind: wire.RequestIDKind(keyed.IdKind), TimeMs: keyed.MaxIdTimeMs}}
 	records := id.getKeyedSegment()
-	if records.isExpired(b.state.RequestWatermarkMs) {
+	loaded.expiryHour = keyed.ExpiryHour
+	if records.isExpired(b.state.RequestWatermarkMs) || loaded.isExpired(b.state.TimeMs) {
 		return nil
 	}
 	if records.isHourly() {

@@ -81,8 +81,9 @@ func (b *Batch) applySharedCommit(target partition, operation *wire.Operation) (
 
 // isNewRequest reports whether applyWrite would execute operation: the shard serves it, and its request ID is valid and has no record.
 func (b *Batch) isNewRequest(target partition, operation *wire.Operation) (bool, error) {
+	id := parseRequestID(operation.RequestId, b.state)
 	if checkOwnership(b.state, target.hash) != nil || checkNamespace(b.state, target.namespaceID) != nil ||
-		b.checkRequestTime(parseRequestID(operation.RequestId, b.state)) != nil {
+		b.checkRequestTime(id) != nil || b.checkOpaqueID(id, target, operation) != nil {
 		return false, nil
 	}
 	result, err := b.view.lookUpOutcome(target, readStep{call: &ReadCall{Shard: b.shard, Operation: operation}, state: b.state, batch: b})

@@ -32,7 +32,7 @@ func (f *fixture) pushElements(key string, count int) {
 
 func (f *fixture) requireKeysAfterReclaiming(expectedCount int) {
 	f.t.Helper()
-	requireNoError(f.t, f.shard.DeleteExpired(f.findExpiredKeys(700)))
+	f.deleteExpired()
 	if count := f.countStoredKeys(); count != expectedCount {
 		f.t.Fatalf("the store has %d keys, expected %d", count, expectedCount)
 	}
@@ -52,9 +52,9 @@ func TestListExpiresAndShrinksThroughItsHeader(t *testing.T) {
 	f.pushElements("other", 3)
 	f.apply(newProgram(0, "pexpire other 1"))
 	f.advanceTime(time.Second)
-	deadKeys := f.findExpiredKeys(700)
+	step := f.findExpired()
 	f.apply(newProgram(0, "rpush other new"))
-	requireNoError(t, f.shard.DeleteExpired(deadKeys))
+	f.completeStep(step)
 	requireReplies(t, f.read(newProgram(0, "lrange other 0 -1", "ttl other")), "*1 $3 new :-1")
 	f.requireKeysAfterReclaiming(2)
 }
@@ -76,7 +76,7 @@ func TestReplicasAgreeWhateverListRowsTheyReclaim(t *testing.T) {
 		if expected, actual := keeper.apply(operation)[0], reclaimer.apply(operation)[0]; !expected.EqualVT(actual) || strings.Contains(string(actual.Value), "damaged") {
 			t.Fatalf("step=%d: result=%.200v, expected %.200v and no missing element", step, actual, expected)
 		}
-		requireNoError(t, reclaimer.shard.DeleteExpired(reclaimer.findExpiredKeys(100)))
+		reclaimer.deleteExpired()
 		if step%100 == 50 {
 			reclaimer = newEmptyFixture(t)
 			requireNoError(t, reclaimer.installChunks(keeper.shard.State(), keeper.readChunks(2000)))

@@ -46,7 +46,7 @@ func TestPrefetchedRedisReadsMatchSingleCommands(t *testing.T) {
 			f.apply(newProgram(0, drawCommand(writes)))
 			f.advanceTime(time.Millisecond)
 			if random.IntN(10) == 0 {
-				requireNoError(t, f.shard.DeleteExpired(f.findExpiredKeys(100)))
+				f.deleteExpired()
 			}
 			commands := make([]string, 1+random.IntN(12))
 			for index := range commands {

@@ -143,7 +143,7 @@ func TestRedisFingerprintDetectsEveryChange(t *testing.T) {
 		"created, expired and collected": func(f *fixture) {
 			f.apply(newProgram(0, "hset k f v", "pexpire k 1"))
 			f.advanceTime(time.Second)
-			requireNoError(t, f.shard.DeleteExpired(f.findExpiredKeys(100)))
+			f.deleteExpired()
 		},
 		"created, expired and skipped": func(f *fixture) {
 			f.apply(newProgram(0, "hset k"+formatFields("v")), newProgram(0, "pexpire k 1"))
@@ -190,7 +190,7 @@ func TestRedisWritesIgnoreWhichDeadRowsAReplicaHolds(t *testing.T) {
 			return withOptions(newPut("k", formatSortKey(index), "v"), &wire.OperationOptions{TtlMs: 1})
 		})...)
 		if f.advanceTime(time.Second); index == 0 {
-			requireNoError(t, f.shard.DeleteExpired(f.findExpiredKeys(1000)))
+			f.deleteExpired()
 		}
 		requireReplies(t, f.apply(withRequestID(newProgram(0, "hset k z 1", "hlen k", "expire k 5"), "id"))[0], ":1 :1 :1")
 	}

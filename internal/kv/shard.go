@@ -28,8 +28,7 @@ type Shard struct {
 	hashHeaderNamespaces atomic.Uint64
 	// restoreStepCount counts the restore steps that this process has applied, before they are visible.
 	restoreStepCount atomic.Uint64
-	// reclaimedBytes counts the values that DeleteExpired has deleted.
-	reclaimedBytes atomic.Int64
+	expiry           expiryQueue
 	// cursor is nil unless the shard has committed part of an entry. It belongs to the apply goroutine.
 	cursor *entryCursor
 	// hasNoFragments is set while the fragment at index 0 is known to be absent. It saves each new term a
@@ -37,7 +36,9 @@ type Shard struct {
 	hasNoFragments bool
 	// recentIDs is nil until the first write with a request ID.
 	recentIDs *recentIDs
-	cache     *cache.Shard
+	// recentRecords belongs to the apply goroutine.
+	recentRecords recentRecords
+	cache         *cache.Shard
 	// buffer has the commits that Pebble does not show yet.
 	buffer *engine.WriteBuffer
 	// applyBuffers belongs to the apply goroutine.
@@ -48,6 +49,8 @@ type Shard struct {
 func (s *Store) newShard(state *wire.ShardState) *Shard {
 	shard := &Shard{store: s, cache: s.rowCache.NewShard(), buffer: s.engine.NewWriteBuffer()}
 	shard.valueChanges.initialIndex = state.AppliedIndex
+	// A part of the next entry may be committed already.
+	shard.recentRecords.floorIndex = state.AppliedIndex + 1
 	shard.hashHeaderNamespaces.Store(state.HashHeaderNamespaces)
 	shard.state.Store(state)
 	return shard
@@ -118,6 +121,9 @@ func (s *Store) DestroyShard(shard *Shard, tombstone *wire.Tombstone) error {
 func (s *Store) deleteShard(batch *pebble.Batch, shard *Shard) error {
 	descriptor := shard.State().Shard
 	if err := batch.Delete(encodeStateKey(descriptor.ShardId), nil); err != nil {
+		return err
+	}
+	if err := deleteExpiryRequests(batch, descriptor.ShardId); err != nil {
 		return err
 	}
 	return s.deleteSegments(batch, descriptor.HashRange, func(segment) bool { return true })

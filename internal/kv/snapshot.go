@@ -193,12 +193,9 @@ func (s *Snapshot) visitSegment(position *snapshotPosition, remainingBytes *int,
 		}
 		*remainingBytes -= resultOverheadBytes + len(iterator.Key()) + len(value)
 		isDead := isDroppedKey(s.state, iterator.Key())
-		if current == rowSegment && !isDead {
+		if !isDead && (current == rowSegment || current.table == tableKeyedOpaqueRecords) {
 			// A second fetch of the value would invalidate the first.
-			var stored layout.Row
-			if stored, err = decodeStoredRow(iterator.Key(), value); err == nil {
-				isDead, err = filter.isDead(iterator.Key(), stored)
-			}
+			_, _, isDead, err = filter.examineKey(iterator.Key(), value)
 		}
 		if err == nil && !isDead {
 			err = visit(iterator.Key(), value)

@@ -65,7 +65,7 @@ func TestOnlyAWriteOrAnExpiryEndsAWatch(t *testing.T) {
 			f.apply(test.between)
 			f.apply(generateOperations(4*maxListedWatchCount, func(index int) *wire.Operation { return newWatch(fmt.Sprint(index)) })...)
 			f.advanceTime(rediscmd.WatchLifetime - time.Second)
-			requireNoError(t, f.shard.DeleteExpired(f.findExpiredKeys(100)))
+			f.deleteExpired()
 			requireNoError(t, f.installChunks(f.shard.State(), f.readChunks(1<<20)))
 			if actual := f.isUnchanged(key, watch); actual != test.isUnchanged {
 				t.Fatalf("is_unchanged=%t, expected %t", actual, test.isUnchanged)
@@ -101,7 +101,7 @@ func TestWatchOutlastsUpgradeAndLeavesNothing(t *testing.T) {
 		t.Fatal("expected a conflict only for the key that was written")
 	}
 	f.advanceTime(rediscmd.WatchLifetime)
-	requireNoError(t, f.shard.DeleteExpired(f.findExpiredKeys(100)))
+	f.deleteExpired()
 	if count, namespaces := f.countStoredKeys(), f.shard.State().WatchNamespaces; count != 0 || namespaces != 0 {
 		t.Fatalf("stored_key_count=%d and watch_namespaces=%#x, expected 0", count, namespaces)
 	}

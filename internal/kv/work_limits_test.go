@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -297,9 +296,9 @@ func TestExpiryStepEndsAmongLargeRows(t *testing.T) {
 		f.apply(withOptions(newPut("p", formatSortKey(index), largeValue), &wire.OperationOptions{TtlMs: 1}))
 	}
 	f.advanceTime(time.Millisecond)
-	keys, next, err := f.shard.FindExpired(nil, 2000)
-	requireNoError(t, errors.Join(err, f.shard.DeleteExpired(keys)))
-	if reclaimedBytes := f.shard.CountReclaimedBytes(); len(keys) != 5 || next == nil || reclaimedBytes != 5*largeValueBytes {
-		t.Fatalf("key_count=%d, next=%x and reclaimed_bytes=%d, expected a step of 5 rows", len(keys), next, reclaimedBytes)
+	step := f.findExpired()
+	deadCount := step.CountDeadKeys()
+	if f.completeStep(step); deadCount != 5 || f.countStoredKeys() != 1 {
+		t.Fatalf("dead_count=%d and stored_key_count=%d, expected a step of 5 rows", deadCount, f.countStoredKeys())
 	}
 }

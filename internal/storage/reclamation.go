@@ -39,6 +39,9 @@ func (n *Node) runSpaceReclamation() {
 	// failureCount moves on from a table whose compaction does not fit.
 	var failureCount int
 	for interval := time.Duration(0); n.scope.Sleep(interval); {
+		if n.store.TakeExpiredSurplus() {
+			n.disk.reclaimUntil.Store(int64(n.scope.GetUptime() + reclamationDuration))
+		}
 		isReclaiming := n.isReclaimingSpace()
 		if isReclaiming != isMarked && n.directory.setReclamationMarker(isReclaiming) == nil {
 			isMarked = isReclaiming

@@ -37,6 +37,9 @@ func (x *Command) CheckDecodable() error {
 	if x.DroppedNamespaces != nil && !RuleNamespaceLifeCycle.IsActive(x.EntryVersion) {
 		return fmt.Errorf("command of entry_version=%d has dropped_namespaces", x.EntryVersion)
 	}
+	if len(x.UnusedHashHeaders) > 0 && !RuleUnusedHeaders.IsActive(x.EntryVersion) {
+		return fmt.Errorf("command of entry_version=%d has unused_hash_headers", x.EntryVersion)
+	}
 	if err := CheckEntryVersion(x.EntryVersion, MaxEntryVersion); err != nil || !RuleValidatedCommands.IsActive(x.EntryVersion) {
 		return err
 	}
@@ -46,6 +49,9 @@ func (x *Command) CheckDecodable() error {
 	for _, request := range x.Requests {
 		if len(request.unknownFields) > 0 {
 			return fmt.Errorf("request has unknown fields=%.32x", request.unknownFields)
+		}
+		if (request.OpaqueIdRetentionHours != 0 || request.RejectsOpaqueIds) && !RuleOpaqueIDPolicy.IsActive(x.EntryVersion) {
+			return fmt.Errorf("command of entry_version=%d has a policy for opaque request IDs", x.EntryVersion)
 		}
 		if _, err := request.ShardKey.Validate(); err != nil {
 			return fmt.Errorf("shard_key: %w", err)

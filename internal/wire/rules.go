@@ -69,5 +69,8 @@ const (
 	RuleHashHeader       Rule = EntryVersion5 // EXPIRE and PERSIST of a Redis hash write its header, and none of its fields.
 	RuleWatchRows        Rule = EntryVersion5 // A watch is a row, so no other watch displaces it, and a stamp counts a bounded number of rows.
 	RuleAppend           Rule = EntryVersion5 // OpAppend exists, and a put that creates such a sort key raises the counter of versions.
+	RuleOpaqueIDPolicy   Rule = EntryVersion5 // A request can reject new opaque request IDs, or give their records an expiry hour.
+	RuleExpiryRequests   Rule = EntryVersion5 // A replica stores up to which key it has filed expiry requests.
+	RuleUnusedHeaders    Rule = EntryVersion5 // A command can delete the headers of hashes that have no field left.
 	RuleShardKeys        Rule = EntryVersion5 // Request.shard_key and BackupRow.shard_key_hash decide the hashes of partitions.
 )

@@ -50,11 +50,11 @@ var dataPathMutations = []dataPathMutation{
 	}}},
 	{"install_snapshot_without_drain", kvPackage, "TestBufferedWriteDoesNotOverwriteInstalledSnapshot", "stale row", []substitution{
 		{"internal/kv/receiver.go", "r.store.engine.DrainBuffers()", "error(nil)"},
-		{"internal/kv/receiver.go", "err := r.store.Flush();", "err := error(nil);"},
+		{"internal/kv/receiver.go", "r.store.engine.CommitDurably(r.prepareReplacement)", "error(nil)"},
 		{"internal/kv/receiver.go", "r.store.persistFormatVersion(r.state)", "error(nil)"},
 	}},
 	{"delete_expired_rows_without_drain", kvPackage, "TestExpiredRowIsDeletedOnlyAfterTheStateThatExpiresIt", "early deletion", []substitution{{
-		"internal/kv/expiry.go", "return nil\n\t}\n\tif err := sh.buffer.Drain()", "return nil\n\t}\n\tif err := error(nil)",
+		"internal/kv/expiry.go", "sh.buffer.Drain()", "error(nil)",
 	}}},
 	{"keep_iterator_after_drain", kvPackage, "TestBatchSeesRowsThatWereDrainedAfterItsFirstSeek", "a sum of 2", []substitution{{
 		"internal/kv/view.go", "v.buffer != nil && v.buffer.CountDrains() != v.drainCount", "false",

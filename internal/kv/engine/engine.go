@@ -36,6 +36,8 @@ type Controls interface {
 	AdvancePacing(now time.Duration) (debtRatio float64)
 	GetBackgroundQueue() *background.Queue
 	HasBacklog() bool
+	ExceedsCache() bool
+	TakeExpiredSurplus() bool
 	IsFlushBlocked() bool
 	WritePressure() string
 	StallAge() time.Duration
@@ -49,6 +51,7 @@ type Engine struct {
 	db            *pebble.DB
 	pebbleOptions *pebble.Options
 	fs            vfs.FS
+	cacheBytes    int64
 	health        *health
 	pressure      *pressureMonitor
 	pacer         *pacer
@@ -58,6 +61,8 @@ type Engine struct {
 	queue         background.Queue
 	// markedUnpinnedBytes is getUnpinnedBytes at the last markUnpinnedTables, or nil before the first.
 	markedUnpinnedBytes atomic.Pointer[uint64]
+	// expiredSurplusBytes is the size of the expired keys that were deleted, less that of the commits since.
+	expiredSurplusBytes atomic.Int64
 
 	// activeCount counts the calls that use db. Close waits for them.
 	activeCount atomic.Int64
@@ -77,14 +82,15 @@ func Open(directory string, options Options) (*Engine, error) {
 		return nil, err
 	}
 	e := &Engine{
-		buffers:   newWriteBuffers(options),
-		fs:        options.FS,
-		health:    newHealth(options),
-		pressure:  newPressureMonitor(options.getMemTableBytes()),
-		deletions: newDeletionMeter(options.getMemTableBytes()),
-		idle:      make(chan struct{}, 1),
-		stopping:  options.Stopping,
-		snapshots: snapshotSet{minAllowanceBytes: uint64(options.DiskReserveBytes / 16), open: make(map[*Snapshot]bool)},
+		buffers:    newWriteBuffers(options),
+		fs:         options.FS,
+		cacheBytes: options.CacheBytes,
+		health:     newHealth(options),
+		pressure:   newPressureMonitor(options.getMemTableBytes()),
+		deletions:  newDeletionMeter(options.getMemTableBytes()),
+		idle:       make(chan struct{}, 1),
+		stopping:   options.Stopping,
+		snapshots:  snapshotSet{minAllowanceBytes: uint64(options.DiskReserveBytes / 16), open: make(map[*Snapshot]bool)},
 	}
 	if err := rewriteManifests(e.fs, directory); err != nil {
 		return nil, fmt.Errorf("rewrite the manifests: %w", err)
@@ -265,6 +271,9 @@ func (e *Engine) applyBatch(batch *pebble.Batch) error {
 		return err
 	}
 	e.pressure.recordWrite(sizeBytes)
+	if surplusBytes := e.expiredSurplusBytes.Load(); surplusBytes > 0 {
+		e.expiredSurplusBytes.Add(-min(surplusBytes, int64(sizeBytes)))
+	}
 	return e.health.getFailure()
 }
 

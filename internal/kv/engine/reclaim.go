@@ -64,6 +64,20 @@ func (e *Engine) ReclaimSpace(ctx context.Context, minKey []byte, isUrgent bool,
 	return true, e.db.Compact(ctx, key, append(slices.Clip(key), 0), false)
 }
 
+// RecordExpiredBytes notes that a commit has deleted expired keys and values of sizeBytes.
+func (e *Engine) RecordExpiredBytes(sizeBytes int) {
+	e.expiredSurplusBytes.Add(int64(sizeBytes))
+}
+
+// TakeExpiredSurplus reports whether expiry has outpaced the writes by a 16th of the tables since it last did so. Only writes
+// start compactions, so that space then needs ReclaimSpace.
+func (e *Engine) TakeExpiredSurplus() bool {
+	const tableBytesPerSurplusByte = 16
+	surplusBytes := e.expiredSurplusBytes.Load()
+	return surplusBytes > max(int64(e.Statistics().DiskBytes/tableBytesPerSurplusByte), minMemTableBytes) &&
+		e.expiredSurplusBytes.CompareAndSwap(surplusBytes, 0)
+}
+
 // markUnpinnedTables gives each table with many keys that were kept for a closed snapshot something to be
 // compacted with, because a manual compaction never starts in the last level. The marker deletes a range
 // key. The store has none, so it changes no content.

@@ -20,6 +20,11 @@ func (e *Engine) Statistics() Statistics {
 	return statistics
 }
 
+// ExceedsCache reports whether the tables are larger than Options.CacheBytes, so that reads may wait for the disk.
+func (e *Engine) ExceedsCache() bool {
+	return e.pressure.statistics.Load().DiskBytes > uint64(e.cacheBytes)
+}
+
 func newStatistics(metrics *pebble.Metrics, sublevelCount int64) *Statistics {
 	return &Statistics{
 		DiskBytes:           metrics.DiskSpaceUsage(),

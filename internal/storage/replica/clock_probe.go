@@ -25,8 +25,8 @@ type clockProbe struct {
 	isDone    bool
 }
 
-// SubmitWrite is EnqueueWrite, after a clockProbe if write needs one.
-func (r *Replica) SubmitWrite(write *Write) {
+// submitPrefetchedWrite is EnqueueWrite, after a clockProbe if write needs one.
+func (r *Replica) submitPrefetchedWrite(write *Write) {
 	switch current := r.leadership.Load(); {
 	case current != nil && write.needsClockProbe():
 		r.startClockProbe(current, write)

@@ -13,7 +13,7 @@ import (
 const timeAdvanceInterval = 10 * time.Minute
 
 // reclamationTimeAdvanceInterval replaces timeAdvanceInterval, because rows and request records expire
-// only by replicated time, and a full disk refuses the puts that would advance it.
+// only by replicated time. It applies when rows are due, and on a full disk, which refuses the puts that would advance that time.
 const reclamationTimeAdvanceInterval = 5 * time.Second
 
 // proposeMaintenance proposes a command without requests if the shard needs one. Every command advances
@@ -44,7 +44,7 @@ func (r *Replica) getTimeAdvanceInterval(current *Leadership) time.Duration {
 			return reclamationTimeAdvanceInterval
 		}
 	}
-	if r.host.IsReclaimingSpace() {
+	if r.host.IsReclaimingSpace() || r.GetShard().IsExpiryWaitingForTime(current.GetTimeMs(r.config.Peers.ReadClock())) {
 		return reclamationTimeAdvanceInterval
 	}
 	return timeAdvanceInterval

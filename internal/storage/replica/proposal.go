@@ -36,6 +36,9 @@ type Write struct {
 	sizeBytes int
 	// timeMs and ttlStartMs are 0 unless a clockProbe has set them.
 	timeMs, ttlStartMs uint64
+	// unrecordedIndex is the result of a prefetch from prefetchedShard, or 0.
+	unrecordedIndex uint64
+	prefetchedShard *kv.Shard
 }
 
 // Fail finishes every operation with failure.
@@ -209,6 +212,7 @@ func (r *Replica) completeCommand(current *Leadership, next *proposal) bool {
 		next.command.TimeMs, next.command.TtlStartMs = timeMs, ttlStartMs
 	}
 	for _, write := range next.writes {
+		r.setOpaqueIDFields(write, next.command.EntryVersion)
 		next.command.TimeMs = max(next.command.TimeMs, cmp.Or(write.timeMs, timeMs))
 		next.command.TtlStartMs = max(next.command.TtlStartMs, cmp.Or(write.ttlStartMs, ttlStartMs))
 	}

@@ -67,6 +67,9 @@ type Set struct {
 	log        *raftlog.Store
 	scheduler  scheduler
 	inlineTask eventloop.Task
+	prefetches chan writePrefetch
+	// opaqueIDPolicies is nil until the first proposal.
+	opaqueIDPolicies atomic.Pointer[opaqueIDPolicies]
 	// inboxBytes is the size of the received entries that the replicas have not processed.
 	inboxBytes atomic.Int64
 	// unpairedLogs has the logs without a replica, by shard ID. It is nil outside Load.
@@ -79,7 +82,7 @@ type Set struct {
 
 // NewSet returns an empty set. Load and Start must follow.
 func NewSet(config Config, host Host) *Set {
-	s := &Set{config: config, host: host}
+	s := &Set{config: config, host: host, prefetches: make(chan writePrefetch, maxQueuedPrefetches)}
 	s.scheduler.initialize()
 	s.inlineTask.Run = s.runInlinePasses
 	s.table.Store(&Table{})
@@ -92,6 +95,9 @@ func (s *Set) Start() {
 	context.AfterFunc(scope.Context(), s.scheduler.close)
 	for range s.config.WorkerCount {
 		scope.Spawn(s.runRaftWorker)
+	}
+	for range prefetchWorkerCount {
+		scope.Spawn(s.runPrefetchWorker)
 	}
 	scope.Spawn(s.runExpiry)
 	scope.Spawn(s.runRowChecksums)

@@ -1,0 +1,230 @@
+package kv
+
+import (
+	"bytes"
+	"sync"
+
+	"github.com/kiwave/kvgate/internal/kv/layout"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// A Prefetch reads what some writes will need, before they apply and on another goroutine. A read from the disk on the apply
+// goroutine would delay every other write of the shard. It changes no result. See journal/cold-reads.md.
+type Prefetch struct {
+	shard *Shard
+	rows  []prefetchedRow
+	// prefixes have the rows that a range delete or a Redis program scans.
+	prefixes []prefetchedPrefix
+	// searched is the request whose opaque IDs are looked up, or nil.
+	searched *wire.Request
+
+	view      view
+	keyBuffer []byte
+}
+
+type prefetchedRow struct {
+	key []byte
+	// epoch is that of the key's cache stripe, from before the iterator opens.
+	epoch uint64
+}
+
+type prefetchedPrefix struct {
+	key []byte
+	// rowCount is the number of live rows to read.
+	rowCount int
+}
+
+var prefetchPool = sync.Pool{New: func() any { return new(Prefetch) }}
+
+// NewPrefetch returns an empty Prefetch, which one goroutine at a time may use. Release must follow.
+func (sh *Shard) NewPrefetch() *Prefetch {
+	p := prefetchPool.Get().(*Prefetch)
+	p.shard = sh
+	return p
+}
+
+// Release ends the use of p.
+func (p *Prefetch) Release() {
+	clear(p.rows)
+	clear(p.prefixes)
+	p.shard, p.searched, p.rows, p.prefixes = nil, nil, p.rows[:0], p.prefixes[:0]
+	if p.view.db, p.view.buffer = nil, nil; p.view.auxiliary != nil {
+		p.view.auxiliary.releaseReferences()
+	}
+	prefetchPool.Put(p)
+}
+
+// IsEmpty reports whether Run would read nothing.
+func (p *Prefetch) IsEmpty() bool {
+	return len(p.rows) == 0 && len(p.prefixes) == 0 && p.searched == nil
+}
+
+// AddOpaqueIDs makes Run look up the opaque request IDs of request, which must stay unchanged until then. It takes one request.
+func (p *Prefetch) AddOpaqueIDs(request *wire.Request) {
+	if !wire.RuleOpaqueIDPolicy.IsActive(p.shard.State().EntryVersion) {
+		return
+	}
+	for _, operation := range request.Operations {
+		// The IDs in this envelope would be taken for searched.
+		if operation.HasRedisEnvelope(wire.RedisMembersEnvelope) {
+			p.searched = nil
+			return
+		}
+		if p.searched == nil && hasOpaqueID(operation) {
+			p.searched = request
+		}
+	}
+}
+
+func hasOpaqueID(operation *wire.Operation) bool {
+	return len(operation.RequestId) > 0 && operation.IsWrite() && wire.ParseRequestID(operation.RequestId).Kind == wire.RequestIDOpaque
+}
+
+// AddRows makes Run read the rows that the writes of request depend on, unless they are cached. It never waits for the disk.
+func (p *Prefetch) AddRows(request *wire.Request) {
+	source := namespace{request.NamespaceId, request.ShardKey}
+	for _, operation := range request.Operations {
+		if readsRow(operation) || operation.Type == wire.OpAtomicBatch || operation.Type == wire.OpDeleteRange || operation.IsRedis() {
+			p.addOperation(source.locatePartition(operation.PartitionKey), operation)
+		}
+	}
+}
+
+// readsRow reports whether operation depends on the row at its sort key.
+func readsRow(operation *wire.Operation) bool {
+	switch options := operation.Options; operation.Type {
+	case wire.OpPut:
+		return options.GetIfVersion() != 0 || options.GetIfAbsent() || options.GetIfPresent()
+	case wire.OpGet, wire.OpDelete, wire.OpIncrement, wire.OpSetTTL:
+		return true
+	default:
+		return false
+	}
+}
+
+func (p *Prefetch) addOperation(target partition, operation *wire.Operation) {
+	switch {
+	case operation.Type == wire.OpAtomicBatch:
+		for _, nested := range operation.GetOptions().GetOperations() {
+			p.addOperation(target, nested)
+		}
+	case operation.Type == wire.OpDeleteRange:
+		p.addPrefix(target, operation.SortKey, maxPointDeletions)
+	case operation.IsRedis():
+		// Most commands start at the partition's first row. While the row cache has that key, its blocks were read recently.
+		if p.addRow(target, nil) {
+			p.addPrefix(target, nil, 1)
+		}
+	case readsRow(operation):
+		p.addRow(target, operation.SortKey)
+	}
+}
+
+// addRow reports whether the row is uncached. It also adds the header of the row's hash.
+func (p *Prefetch) addRow(target partition, sortKey []byte) (isAdded bool) {
+	p.keyBuffer = target.appendRowKey(p.keyBuffer[:0], sortKey)
+	if p.shard.mayHaveHashHeaders(target.namespaceID) {
+		if headerKey, isField := appendHashHeaderKey(nil, p.keyBuffer[:len(p.keyBuffer)-len(sortKey)], sortKey); isField {
+			p.addKey(headerKey)
+		}
+	}
+	return p.addKey(p.keyBuffer)
+}
+
+func (p *Prefetch) addKey(key []byte) (isAdded bool) {
+	_, epoch, isCached := p.shard.cache.GetRow(key, &p.view.cacheBuffers)
+	// During a commit every row of the stripe looks uncached, and it is probably that of a frequent write.
+	if isCached || epoch%2 == 1 {
+		return false
+	}
+	p.rows = append(p.rows, prefetchedRow{bytes.Clone(key), epoch})
+	return true
+}
+
+// addPrefix also adds the partition's lists, if the prefix is the whole partition.
+func (p *Prefetch) addPrefix(target partition, prefix []byte, rowCount int) {
+	p.prefixes = append(p.prefixes, prefetchedPrefix{target.encodeRowKey(prefix), rowCount})
+	if target.namespaceID |= wire.ListNamespaceBit; len(prefix) == 0 {
+		p.prefixes = append(p.prefixes, prefetchedPrefix{target.encodeRowKey(nil), rowCount})
+	}
+}
+
+// Run returns the wire.Request.UnrecordedIndex of the request of AddOpaqueIDs. That is valid only while the shard is not obsolete.
+func (p *Prefetch) Run() (unrecordedIndex uint64, err error) {
+	sh, v := p.shard, &p.view
+	if err := sh.store.engine.Acquire(); err != nil {
+		return 0, err
+	}
+	defer sh.store.engine.Release()
+	v.db = sh.store.db
+	for _, prefix := range p.prefixes {
+		if err := v.closeIterator(p.scanPrefix(prefix)); err != nil {
+			return 0, err
+		}
+	}
+	state := sh.State()
+	v.buffer = sh.buffer
+	for _, row := range p.rows {
+		stored, err := v.getRow(row.key)
+		if err != nil {
+			return 0, v.closeIterator(err)
+		}
+		sh.cache.FillRow(row.key, stored, row.epoch, &v.cacheBuffers)
+	}
+	if p.searched != nil {
+		unrecordedIndex, err = p.searchRecords(state)
+	}
+	return unrecordedIndex, v.closeIterator(err)
+}
+
+// scanPrefix also records the dead ranges that it passes, which the apply goroutine then skips.
+func (p *Prefetch) scanPrefix(prefix prefetchedPrefix) error {
+	sh, hash := p.shard, layout.GetPartitionHash(prefix.key)
+	step := readStep{call: &ReadCall{Shard: sh, Hash: hash}, state: sh.State(), cacheEpoch: sh.cache.GetEpoch(hash)}
+	if err := sh.buffer.DrainGroup(hash); err != nil {
+		return err
+	}
+	p.view.startRead(&step, sourceIterator)
+	keys := scanRange{lower: prefix.key, upper: layout.GetPrefixEnd(prefix.key), maxKeyCount: unlimitedKeyCount}
+	scanner, err := p.view.startScan(sh, step, keys)
+	if err != nil {
+		return err
+	}
+	defer scanner.stop()
+	for remainingBytes := maxPointDeletionBytes; prefix.rowCount > 0 && remainingBytes > 0; {
+		position, err := scanner.readNext()
+		if err != nil || position.state != cursorAtRow {
+			return err
+		}
+		if position.row.IsLive(step.state.TimeMs) {
+			prefix.rowCount--
+			remainingBytes -= len(position.row.Value)
+		}
+	}
+	return nil
+}
+
+// searchRecords returns the applied index of state, which precedes the view's iterator, or 0 if any opaque ID may have a record.
+func (p *Prefetch) searchRecords(state *wire.ShardState) (unrecordedIndex uint64, err error) {
+	source := namespace{p.searched.NamespaceId, p.searched.ShardKey}
+	reader := recordReader{view: &p.view, state: state, watermarkMs: state.RequestWatermarkMs}
+	// The end of the conversion deletes legacy records whose keyed ones the search may have missed.
+	isUnrecorded := len(state.RecordMigrationCursor) == 0
+	for _, operation := range p.searched.Operations {
+		if !hasOpaqueID(operation) {
+			continue
+		}
+		id := parseRequestID(operation.RequestId, state)
+		address := newRecordAddress(p.keyBuffer, id, source.locatePartition(operation.PartitionKey), state)
+		p.keyBuffer = address.key
+		stored, err := reader.findRecord(&address, operation)
+		if err != nil {
+			return 0, err
+		}
+		isUnrecorded = isUnrecorded && stored == nil
+	}
+	if !isUnrecorded {
+		return 0, nil
+	}
+	return state.AppliedIndex, nil
+}
