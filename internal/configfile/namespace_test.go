@@ -56,6 +56,8 @@ func TestInvalidNamespaceEntryNamesItsLineAndValue(t *testing.T) {
 		`{name: chat, shard_key: {separator: ":", field: -1}}`:                "-1",
 		`{name: chat, shard_key: {separator: ":", field: 1.5}}`:               "1.5",
 		`{name: chat, shard_key: {separator: ":", field: 010}}`:               "leading zero",
+		`{name: chat, opaque_request_ids: 23h}`:                               `opaque_request_ids="23h" must be permanent, rejected, or a retention from 24h`,
+		`{name: chat, opaque_request_ids: 30d}`:                               `opaque_request_ids="30d"`,
 		`{name: chat, shard_key: {field: 2}}`:                                 `separator=""`,
 		`{name: chat, shard_key: {separator: "12345678901234567", field: 2}}`: "1 to 16 bytes",
 		`{name: chat, shard_key: {separator: !!binary "/w==", field: 1}}`:     "must be UTF-8",
@@ -71,6 +73,27 @@ func TestInvalidNamespaceEntryNamesItsLineAndValue(t *testing.T) {
 		_, err := Parse([]byte("namespaces:\n  - default\n  - " + entry + "\n"))
 		if err == nil || !strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), "line 3") {
 			t.Errorf("entry=%s has error=%v, expected line 3 and %q", entry, err, expected)
+		}
+	}
+}
+
+func TestOpaqueRequestIDsCanChangeAtAnyTime(t *testing.T) {
+	current := &wire.ClusterConfig{Namespaces: []*wire.Namespace{{Name: "default", Id: 1}}, NextNamespaceId: 2}
+	for _, step := range [][2]string{
+		{"24h30m", "{} -> {opaque_request_ids: 25h}"},
+		{"rejected", "{opaque_request_ids: 25h} -> {opaque_request_ids: rejected}"},
+		{"permanent", "{opaque_request_ids: rejected} -> {}"},
+	} {
+		revised, err := reviseWith(t, current, "namespaces: [{name: default, opaque_request_ids: "+step[0]+"}]")
+		if err != nil || !slices.Equal(ListChanges(current, revised), []string{"~ namespace default " + step[1]}) {
+			t.Fatalf("value=%s: changes=%q and error=%v, expected %q", step[0], ListChanges(current, revised), err, step[1])
+		}
+		formatted, err := Format(revised)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if current, err = reviseWith(t, revised, string(formatted)); current != revised {
+			t.Fatalf("file=%q gives config=%v and error=%v, expected no change", formatted, current, err)
 		}
 	}
 }

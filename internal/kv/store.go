@@ -152,6 +152,18 @@ func (s *Store) ReclaimSpace(ctx context.Context, isUrgent bool, skipCount int) 
 	return s.engine.ReclaimSpace(ctx, allRowsPrefix, isUrgent, skipCount)
 }
 
+// ReadRowAt reads the first row from hash on, and discards it.
+func (s *Store) ReadRowAt(hash uint64) error {
+	if err := s.engine.Acquire(); err != nil {
+		return err
+	}
+	defer s.engine.Release()
+	rows := view{db: s.db}
+	stopAtRow := func([]byte, layout.Row) bool { return false }
+	_, err := rows.visitRows(rowSegment.appendPosition(nil, hash), layout.GetPrefixEnd(allRowsPrefix), 1, stopAtRow)
+	return rows.closeIterator(err)
+}
+
 // CountScanSteps returns the number of keys and versions, live or dead, that scans have passed.
 func (s *Store) CountScanSteps() uint64 {
 	return s.scanStepCount.Load()

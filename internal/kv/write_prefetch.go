@@ -151,6 +151,9 @@ func (p *Prefetch) addPrefix(target partition, prefix []byte, rowCount int) {
 
 // Run returns the wire.Request.UnrecordedIndex of the request of AddOpaqueIDs. That is valid only while the shard is not obsolete.
 func (p *Prefetch) Run() (unrecordedIndex uint64, err error) {
+	if p.IsEmpty() {
+		return 0, nil
+	}
 	sh, v := p.shard, &p.view
 	if err := sh.store.engine.Acquire(); err != nil {
 		return 0, err

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,29 @@ func (m *readMonitor) startRead() *atomic.Int64 {
 	readCount := &m.readCounts[m.epoch.Load()]
 	readCount.Add(1)
 	return readCount
+}
+
+// runReadProbes reads from the tables while a peer's disk is slow. A node judges its reads by those of its peers, and
+// a follower may otherwise make none.
+func (n *Node) runReadProbes() {
+	const interval, minPeerBlockedTime = 250 * time.Millisecond, 25 * time.Millisecond
+	for probeCount := uint64(0); n.scope.Sleep(interval); probeCount++ {
+		hasSlowPeer := false
+		for _, remote := range n.peers.List() {
+			state := remote.GetState()
+			hasSlowPeer = hasSlowPeer || state.IsLive && state.Health.PeakBlockedTime >= minPeerBlockedTime
+		}
+		members := n.replicas.GetTable().ByHash
+		if !hasSlowPeer || len(members) == 0 {
+			continue
+		}
+		// The golden ratio spreads the probes over the shard, so that the block cache answers few.
+		hashRange := members[probeCount%uint64(len(members))].GetDescriptor().GetHashRange()
+		offset, _ := bits.Mul64(probeCount*0x9e3779b97f4a7c15, hashRange.GetLast()-hashRange.GetFirst())
+		if err := n.store.ReadRowAt(hashRange.GetFirst() + offset); err != nil {
+			n.scope.Fail(err)
+		}
+	}
 }
 
 // A readMonitorFS reports the opening and the reads of tables to monitor. It is not for the Raft log, which

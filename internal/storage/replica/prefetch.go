@@ -1,7 +1,11 @@
 package replica
 
 import (
+	"errors"
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kiwave/kvgate/internal/kv"
 )
@@ -13,6 +17,8 @@ const (
 	prefetchWorkerCount = 16
 	// maxQueuedPrefetches bounds the writes that wait for those workers. Further ones are proposed without a prefetch.
 	maxQueuedPrefetches = 1024
+	// maxSerialPrefetchTime is the time after which a follower's prefetch reads for several entries at once.
+	maxSerialPrefetchTime = 10 * time.Millisecond
 )
 
 type writePrefetch struct {
@@ -61,40 +67,51 @@ func (s *Set) runPrefetchWorker() {
 	}
 }
 
-// queueBackgroundPass adds the replica to the background queue, after a prefetch for the deferred entries that have had none.
+// queueBackgroundPass adds the replica to the background queue, after a prefetch unless the next deferred entries have had one.
 func (r *Replica) queueBackgroundPass() {
-	queue, entries := r.config.Store.GetBackgroundQueue(), r.deferred.entries
-	entries = entries[len(entries)-min(r.deferred.unfetchedCount, len(entries)):]
-	if r.deferred.unfetchedCount = 0; len(entries) == 0 || !r.config.Store.ExceedsCache() {
+	queue := r.config.Store.GetBackgroundQueue()
+	if r.deferred.fetchedCount > 0 || !r.config.Store.ExceedsCache() {
 		queue.Add(r.runBackgroundPass)
 		return
 	}
-	shard := r.shard.Load()
+	shard, entries := r.shard.Load(), r.deferred.entries
+	r.deferred.fetchedCount = len(entries)
+	r.isPrefetching.Store(true)
 	r.config.Scope.Spawn(func() {
 		if err := prefetchEntries(shard, entries); err != nil {
 			r.config.Scope.Fail(err)
 			return
 		}
+		r.isPrefetching.Store(false)
 		queue.Add(r.runBackgroundPass)
 	})
 }
 
+// prefetchEntries reads on one goroutine, and on more once that takes long.
 func prefetchEntries(shard *kv.Shard, entries []*raftpb.Entry) error {
-	prefetch := shard.NewPrefetch()
-	defer prefetch.Release()
+	var group errgroup.Group
+	group.SetLimit(prefetchWorkerCount)
+	startedAt := time.Now()
 	for _, entry := range entries {
 		if entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0 || isFragment(entry) {
 			continue
 		}
 		// Applying the entry reports an error.
 		command, _ := decodeCommand(entry.Data)
+		prefetch := shard.NewPrefetch()
 		for _, request := range command.GetRequests() {
 			prefetch.AddRows(request)
 		}
+		run := func() error {
+			defer prefetch.Release()
+			_, err := prefetch.Run()
+			return err
+		}
+		if !prefetch.IsEmpty() && time.Since(startedAt) > maxSerialPrefetchTime {
+			group.Go(run)
+		} else if err := run(); err != nil {
+			return errors.Join(err, group.Wait())
+		}
 	}
-	if prefetch.IsEmpty() {
-		return nil
-	}
-	_, err := prefetch.Run()
-	return err
+	return group.Wait()
 }

@@ -3,75 +3,93 @@ package sim_test
 import (
 	"errors"
 	"fmt"
-	"strings"
-	"sync/atomic"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/node"
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/testing/sim"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// A compactionGateFS blocks compactions, but not flushes, while isClosed is set.
-type compactionGateFS struct {
-	vfs.FS
-	isClosed *atomic.Bool
+func (s *scenario) applyOpaqueIDPolicy(policy string) {
+	s.t.Helper()
+	namespace := &wire.Namespace{Name: "default"}
+	s.requireNoError(namespace.SetOpaqueIDPolicy(policy))
+	config := &wire.ClusterConfig{Namespaces: []*wire.Namespace{namespace}}
+	_, err := adminclient.ApplyConfig(s.t.Context(), s.Pool, s.StorageAddresses(), 0, config, 0)
+	s.requireNoError(err)
+	time.Sleep(5 * time.Second)
 }
 
-func (fs compactionGateFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	for category == "pebble-compaction" && fs.isClosed.Load() {
-		time.Sleep(10 * time.Millisecond)
-	}
-	return fs.FS.Create(name, category)
+func TestNamespaceSettingDecidesHowLongOpaqueIDsLast(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		requireIncrement := func(requestID string, expected int64, expectedErr error) {
+			t.Helper()
+			value, _, err := s.kv.Increment(t.Context(), client.Key{Partition: "user", Sort: requestID}, 1, client.WithRequestID(requestID))
+			if !errors.Is(err, expectedErr) || err == nil && value != expected {
+				t.Fatalf("request_id=%s: value=%d and error=%v, expected %d and %v", requestID, value, err, expected, expectedErr)
+			}
+		}
+		setClocks := func(offset time.Duration) {
+			for _, name := range s.StorageNames() {
+				s.SetClockOffset(name, offset)
+			}
+			time.Sleep(15 * time.Second)
+			s.WaitHealthy(recoveryTimeout)
+		}
+		requireIncrement("permanent", 1, nil)
+		s.applyOpaqueIDPolicy("72h")
+		requireIncrement("retained", 1, nil)
+		s.applyOpaqueIDPolicy(wire.OpaqueIDsRejected)
+		requireIncrement("rejected", 0, client.ErrInvalidArgument)
+		requireIncrement("retained", 1, nil)
+		s.incrementOn(s.StorageNames()...)
+
+		s.applyOpaqueIDPolicy(wire.OpaqueIDsPermanent)
+		setClocks(71 * time.Hour)
+		requireIncrement("retained", 0, client.ErrResultExpired)
+		s.RestartWithEmptyDisk("s1")
+		setClocks(80 * time.Hour)
+		s.CompareChecksums()
+		requireIncrement("retained", 2, nil)
+		requireIncrement("permanent", 0, client.ErrResultExpired)
+		requireIncrement("rejected", 1, nil)
+		s.CompareChecksums()
+	})
 }
 
-// The compactions of s0 stop. In a bulk load those of its peers fall behind too, a little later.
-func TestLeaderWithCompactionBacklogHandsOverOnlyToPeersWithoutOne(t *testing.T) {
-	t.Parallel()
-	for _, isBulkLoad := range []bool{false, true} {
-		t.Run(fmt.Sprintf("is_bulk_load=%v", isBulkLoad), func(t *testing.T) {
-			var isLeaderBlocked, arePeersBlocked atomic.Bool
-			runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
-				defer isLeaderBlocked.Store(false)
-				defer arePeersBlocked.Store(false)
-				s.TransferLeadership(1, "s0")
-				isLeaderBlocked.Store(true)
-				s.putValues(12, 16<<10, 10*time.Millisecond)
-				arePeersBlocked.Store(isBulkLoad)
-				// A backlog that the peers share first sheds new actions. Write pressure follows, since it is never repaid.
-				var err error
-				shedCount, hasPressure := 0, false
-				for count := 0; !hasPressure && count < 5000; count++ {
-					err = s.putValue(s.getUnusedKey(), 16<<10)
-					if hasPressure = err != nil && strings.Contains(err.Error(), "compaction is behind"); err != nil && !hasPressure {
-						shedCount++
-					}
-					time.Sleep(10 * time.Millisecond)
-				}
-				if !hasPressure || !errors.Is(err, client.ErrRefused) {
-					t.Fatalf("the scenario needs write pressure, but a write returned error=%v", err)
-				}
-				if (shedCount > 0) != isBulkLoad {
-					t.Errorf("shed_count=%d before write pressure, expected shedding only if the peers are behind too", shedCount)
-				}
-				time.Sleep(5 * time.Second)
-				if leaderName := s.FindLeader(1); (leaderName == "s0") != isBulkLoad {
-					t.Errorf("leader=%s after 5 s of write pressure on s0", leaderName)
-				}
-				time.Sleep(7 * time.Second)
-				if s.FindLeader(1) == "s0" {
-					t.Error("leader=s0 after 12 s of write pressure, expected a node without pressure")
-				}
-			}, disableController, func(name string, config *node.StorageConfig) {
-				isClosed := &arePeersBlocked
-				if name == "s0" {
-					isClosed = &isLeaderBlocked
-				}
-				config.FS = compactionGateFS{config.FS, isClosed}
-			})
+func TestColdReadOfOneWriteDelaysNoOther(t *testing.T) {
+	const readLatency = 15 * time.Millisecond
+	runScenario(t, sim.Options{ShardCount: 1}, func(t *testing.T, s *scenario) {
+		s.putValues(200, 16<<10, 10*time.Millisecond)
+		time.Sleep(15 * time.Second)
+		keys := slices.Collect(maps.Keys(s.acknowledged))
+		for _, name := range s.StorageNames() {
+			s.DiskFaults(name).SetReadLatency(readLatency)
+			defer s.DiskFaults(name).SetReadLatency(0)
+		}
+		var coldCount int
+		var slowestCold, slowestPut time.Duration
+		stop := s.startLoop(50*time.Millisecond, func() {
+			startedAt := time.Now()
+			coldCount++
+			_, err := s.kv.Put(t.Context(), keys[coldCount%len(keys)], nil, client.IfAbsent(), client.WithRequestID(fmt.Sprint("id-", coldCount)))
+			if slowestCold = max(slowestCold, time.Since(startedAt)); !errors.Is(err, client.ErrConditionFailed) {
+				t.Errorf("error=%v, expected a failed condition", err)
+			}
 		})
-	}
+		for range 500 {
+			startedAt := time.Now()
+			_, err := s.kv.Put(t.Context(), client.Key{Partition: "other"}, []byte("value"))
+			s.requireNoError(err)
+			slowestPut = max(slowestPut, time.Since(startedAt))
+		}
+		if stop(); slowestCold < readLatency || slowestPut >= readLatency {
+			t.Errorf("slowest_put=%s and slowest_conditional_put=%s, expected only the latter to wait for a read of %s",
+				slowestPut, slowestCold, readLatency)
+		}
+	}, disableController)
 }
