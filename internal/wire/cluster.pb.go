@@ -1177,9 +1177,13 @@ type Namespace struct {
 	// At least 1; 0 belongs to the metadata shard.
 	Id uint32 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// It never changes. Present exactly if id has ShardKeyNamespaceBit.
-	ShardKey      *ShardKey `protobuf:"bytes,220,opt,name=shard_key,json=shardKey,proto3" json:"shard_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardKey *ShardKey `protobuf:"bytes,220,opt,name=shard_key,json=shardKey,proto3" json:"shard_key,omitempty"`
+	// How long the record of a new opaque request ID is kept. 0 means permanently.
+	OpaqueIdRetentionHours uint32 `protobuf:"varint,360,opt,name=opaque_id_retention_hours,json=opaqueIdRetentionHours,proto3" json:"opaque_id_retention_hours,omitempty"`
+	// A write with an opaque request ID fails, unless that has a record already.
+	RejectsOpaqueIds bool `protobuf:"varint,361,opt,name=rejects_opaque_ids,json=rejectsOpaqueIds,proto3" json:"rejects_opaque_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
@@ -1231,6 +1235,20 @@ func (x *Namespace) GetShardKey() *ShardKey {
 		return x.ShardKey
 	}
 	return nil
+}
+
+func (x *Namespace) GetOpaqueIdRetentionHours() uint32 {
+	if x != nil {
+		return x.OpaqueIdRetentionHours
+	}
+	return 0
+}
+
+func (x *Namespace) GetRejectsOpaqueIds() bool {
+	if x != nil {
+		return x.RejectsOpaqueIds
+	}
+	return false
 }
 
 type Tenant struct {
@@ -4503,11 +4521,13 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\"T\n" +
 	"\x12RevokedCertificate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12&\n" +
-	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"b\n" +
+	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"\xcd\x01\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x121\n" +
-	"\tshard_key\x18\xdc\x01 \x01(\v2\x13.kvgate.v1.ShardKeyR\bshardKey\"\x99\x01\n" +
+	"\tshard_key\x18\xdc\x01 \x01(\v2\x13.kvgate.v1.ShardKeyR\bshardKey\x12:\n" +
+	"\x19opaque_id_retention_hours\x18\xe8\x02 \x01(\rR\x16opaqueIdRetentionHours\x12-\n" +
+	"\x12rejects_opaque_ids\x18\xe9\x02 \x01(\bR\x10rejectsOpaqueIds\"\x99\x01\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12/\n" +

@@ -399,6 +399,8 @@ func (m *Namespace) CloneVT() *Namespace {
 	r.Name = m.Name
 	r.Id = m.Id
 	r.ShardKey = m.ShardKey.CloneVT()
+	r.OpaqueIdRetentionHours = m.OpaqueIdRetentionHours
+	r.RejectsOpaqueIds = m.RejectsOpaqueIds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2089,6 +2091,12 @@ func (this *Namespace) EqualVT(that *Namespace) bool {
 		return false
 	}
 	if !this.ShardKey.EqualVT(that.ShardKey) {
+		return false
+	}
+	if this.OpaqueIdRetentionHours != that.OpaqueIdRetentionHours {
+		return false
+	}
+	if this.RejectsOpaqueIds != that.RejectsOpaqueIds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4913,6 +4921,25 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RejectsOpaqueIds {
+		i--
+		if m.RejectsOpaqueIds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.OpaqueIdRetentionHours != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpaqueIdRetentionHours))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ShardKey != nil {
 		size, err := m.ShardKey.MarshalToSizedBufferVT(dAtA[:i])
@@ -8258,6 +8285,12 @@ func (m *Namespace) SizeVT() (n int) {
 	if m.ShardKey != nil {
 		l = m.ShardKey.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OpaqueIdRetentionHours != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpaqueIdRetentionHours))
+	}
+	if m.RejectsOpaqueIds {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11766,6 +11799,45 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpaqueIdRetentionHours", wireType)
+			}
+			m.OpaqueIdRetentionHours = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpaqueIdRetentionHours |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 361:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectsOpaqueIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RejectsOpaqueIds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20838,6 +20910,45 @@ func (m *Namespace) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpaqueIdRetentionHours", wireType)
+			}
+			m.OpaqueIdRetentionHours = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpaqueIdRetentionHours |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 361:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectsOpaqueIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RejectsOpaqueIds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
