@@ -8,6 +8,7 @@ linters:
     - copyloopvar
     - depguard
     - errorlint
+    - forbidigo
     - gocritic
     - intrange
     - misspell
@@ -17,6 +18,11 @@ linters:
     - unparam
     - usestdlibvars
   settings:
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^pebble\.DB\.EstimateDiskUsage
+          msg: it has a data race, so call Engine.EstimateDiskUsage
     depguard:
       rules:
         leaves:

@@ -25,12 +25,12 @@ func (s *Store) FindDominantRows(hashRange *wire.HashRange) (DominantRows, error
 		return DominantRows{}, err
 	}
 	defer s.engine.Release()
-	totalBytes, err := s.db.EstimateDiskUsage(rowSegment.getBounds(hashRange))
+	totalBytes, err := s.engine.EstimateDiskUsage(rowSegment.getBounds(hashRange))
 	low, high := hashRange.First, hashRange.Last
 	for err == nil && low < high {
 		middle := low + (high-low)/2
 		var lowerBytes uint64
-		lowerBytes, err = s.db.EstimateDiskUsage(rowSegment.getBounds(&wire.HashRange{First: hashRange.First, Last: middle}))
+		lowerBytes, err = s.engine.EstimateDiskUsage(rowSegment.getBounds(&wire.HashRange{First: hashRange.First, Last: middle}))
 		if 2*lowerBytes > totalBytes {
 			high = middle
 		} else {
@@ -48,7 +48,7 @@ func (s *Store) FindDominantRows(hashRange *wire.HashRange) (DominantRows, error
 	if err != nil {
 		return DominantRows{}, engine.MarkCorruption(err)
 	}
-	sizeBytes, err := s.db.EstimateDiskUsage(rowSegment.getBounds(wire.GetShardKeyRange(median.position)))
+	sizeBytes, err := s.engine.EstimateDiskUsage(rowSegment.getBounds(wire.GetShardKeyRange(median.position)))
 	if err != nil || 2*sizeBytes <= totalBytes {
 		return DominantRows{}, err
 	}

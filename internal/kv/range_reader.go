@@ -50,7 +50,7 @@ func (s *Snapshot) NewRangeReader(request *wire.OpenRangeRequest) (*RangeReader,
 	shardRange := s.state.Shard.HashRange
 	hashRange := &wire.HashRange{First: request.HashRange.First, Last: min(request.HashRange.Last, shardRange.Last)}
 	if request.TargetBytes != 0 {
-		sizeBytes, err := s.store.db.EstimateDiskUsage(rowSegment.getBounds(hashRange))
+		sizeBytes, err := s.store.engine.EstimateDiskUsage(rowSegment.getBounds(hashRange))
 		if err != nil {
 			return nil, err
 		}

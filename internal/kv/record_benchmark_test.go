@@ -56,7 +56,7 @@ func (f *fixture) measureRecordBytes(b *testing.B) uint64 {
 	lower, upper := []byte{tableNativeRecords}, []byte{math.MaxUint8}
 	requireNoError(b, f.store.Flush())
 	requireNoError(b, f.store.db.Compact(b.Context(), lower, upper, true))
-	sizeBytes, err := f.store.db.EstimateDiskUsage(lower, upper)
+	sizeBytes, err := f.store.engine.EstimateDiskUsage(lower, upper)
 	requireNoError(b, err)
 	return sizeBytes
 }

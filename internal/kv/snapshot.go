@@ -85,7 +85,7 @@ func (s *Snapshot) EstimateRemainingBytes() (sizeBytes uint64, err error) {
 		if index == 0 && s.position.nextKey != nil {
 			lower = s.position.nextKey
 		}
-		segmentBytes, err := s.store.db.EstimateDiskUsage(lower, upper)
+		segmentBytes, err := s.store.engine.EstimateDiskUsage(lower, upper)
 		if err != nil {
 			return 0, err
 		}

@@ -91,7 +91,7 @@ func (e *SizeEstimator) EstimateBytes(part *wire.HashRange) (sizeBytes uint64, e
 	}
 	defer e.store.engine.Release()
 	for _, current := range e.segments {
-		segmentBytes, err := e.store.db.EstimateDiskUsage(current.getBounds(part))
+		segmentBytes, err := e.store.engine.EstimateDiskUsage(current.getBounds(part))
 		if err != nil {
 			return 0, err
 		}

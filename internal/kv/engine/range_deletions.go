@@ -57,7 +57,7 @@ func (e *Engine) flushDeletions() {
 		case <-e.closed:
 			return
 		case deleted := <-meter.uncharged:
-			deletedBytes, err := e.db.EstimateDiskUsage(deleted.Start, deleted.End)
+			deletedBytes, err := e.EstimateDiskUsage(deleted.Start, deleted.End)
 			if meter.chargedBytes.Add(max(deletedBytes, meter.memTableBytes/maxMemTableTombstones)) >= meter.memTableBytes && err == nil {
 				meter.chargedBytes.Store(0)
 				_, err = e.db.AsyncFlush()

@@ -71,7 +71,7 @@ func (e *Engine) mergeCloseRanges(ranges []pebble.KeyRange) (merged []pebble.Key
 		last := &merged[len(merged)-1]
 		var gapBytes uint64
 		if bytes.Compare(last.End, next.Start) < 0 {
-			if gapBytes, err = e.db.EstimateDiskUsage(last.End, next.Start); err != nil {
+			if gapBytes, err = e.EstimateDiskUsage(last.End, next.Start); err != nil {
 				return nil, err
 			}
 		}
