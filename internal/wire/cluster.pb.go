@@ -498,8 +498,10 @@ type ClusterConfig struct {
 	// These two are changed only by ClusterAdminRequest.change_namespaces. Each leader copies the first into its shard.
 	DroppedNamespaces *NamespaceSet       `protobuf:"bytes,160,opt,name=dropped_namespaces,json=droppedNamespaces,proto3" json:"dropped_namespaces,omitempty"`
 	Restores          []*NamespaceRestore `protobuf:"bytes,161,rep,name=restores,proto3" json:"restores,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Also changed only by change_namespaces, and copied by each leader.
+	Feeds         *FeedSettings `protobuf:"bytes,400,opt,name=feeds,proto3" json:"feeds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterConfig) Reset() {
@@ -591,6 +593,13 @@ func (x *ClusterConfig) GetDroppedNamespaces() *NamespaceSet {
 func (x *ClusterConfig) GetRestores() []*NamespaceRestore {
 	if x != nil {
 		return x.Restores
+	}
+	return nil
+}
+
+func (x *ClusterConfig) GetFeeds() *FeedSettings {
+	if x != nil {
+		return x.Feeds
 	}
 	return nil
 }
@@ -746,6 +755,8 @@ type NamespaceChange struct {
 	//	*NamespaceChange_PublishRestoreId
 	//	*NamespaceChange_DiscardRestoreId
 	//	*NamespaceChange_DropNamespaceId
+	//	*NamespaceChange_EnableFeedNamespaceId
+	//	*NamespaceChange_DisableFeedNamespaceId
 	Action        isNamespaceChange_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -824,6 +835,24 @@ func (x *NamespaceChange) GetDropNamespaceId() uint32 {
 	return 0
 }
 
+func (x *NamespaceChange) GetEnableFeedNamespaceId() uint32 {
+	if x != nil {
+		if x, ok := x.Action.(*NamespaceChange_EnableFeedNamespaceId); ok {
+			return x.EnableFeedNamespaceId
+		}
+	}
+	return 0
+}
+
+func (x *NamespaceChange) GetDisableFeedNamespaceId() uint32 {
+	if x != nil {
+		if x, ok := x.Action.(*NamespaceChange_DisableFeedNamespaceId); ok {
+			return x.DisableFeedNamespaceId
+		}
+	}
+	return 0
+}
+
 type isNamespaceChange_Action interface {
 	isNamespaceChange_Action()
 }
@@ -846,6 +875,14 @@ type NamespaceChange_DropNamespaceId struct {
 	DropNamespaceId uint32 `protobuf:"varint,4,opt,name=drop_namespace_id,json=dropNamespaceId,proto3,oneof"`
 }
 
+type NamespaceChange_EnableFeedNamespaceId struct {
+	EnableFeedNamespaceId uint32 `protobuf:"varint,400,opt,name=enable_feed_namespace_id,json=enableFeedNamespaceId,proto3,oneof"`
+}
+
+type NamespaceChange_DisableFeedNamespaceId struct {
+	DisableFeedNamespaceId uint32 `protobuf:"varint,401,opt,name=disable_feed_namespace_id,json=disableFeedNamespaceId,proto3,oneof"`
+}
+
 func (*NamespaceChange_Reserve) isNamespaceChange_Action() {}
 
 func (*NamespaceChange_PublishRestoreId) isNamespaceChange_Action() {}
@@ -853,6 +890,10 @@ func (*NamespaceChange_PublishRestoreId) isNamespaceChange_Action() {}
 func (*NamespaceChange_DiscardRestoreId) isNamespaceChange_Action() {}
 
 func (*NamespaceChange_DropNamespaceId) isNamespaceChange_Action() {}
+
+func (*NamespaceChange_EnableFeedNamespaceId) isNamespaceChange_Action() {}
+
+func (*NamespaceChange_DisableFeedNamespaceId) isNamespaceChange_Action() {}
 
 // ConnectionCaps bounds the reuse of client connections to gateways. 0 selects the gateway's default.
 type ConnectionCaps struct {
@@ -4400,7 +4441,7 @@ var File_internal_wire_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/cluster.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1ainternal/wire/health.proto\x1a\x1dinternal/wire/namespace.proto\x1a\x1binternal/wire/refusal.proto\"\xce\x04\n" +
+	"\x1binternal/wire/cluster.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1einternal/wire/feed_state.proto\x1a\x1ainternal/wire/health.proto\x1a\x1dinternal/wire/namespace.proto\x1a\x1binternal/wire/refusal.proto\"\xce\x04\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -4430,7 +4471,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x12*\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x14.kvgate.v1.NodeStateR\x05state\x12+\n" +
 	"\x11removal_requested\x18\x06 \x01(\bR\x10removalRequested\x121\n" +
-	"\x14retirement_announced\x18\a \x01(\bR\x13retirementAnnounced\"\xdb\x03\n" +
+	"\x14retirement_announced\x18\a \x01(\bR\x13retirementAnnounced\"\x8b\x04\n" +
 	"\rClusterConfig\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x124\n" +
 	"\n" +
@@ -4442,7 +4483,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x06shards\x18\f \x01(\v2\x16.kvgate.v1.ShardLimitsR\x06shards\x12/\n" +
 	"\x06access\x18\x10 \x01(\v2\x17.kvgate.v1.AccessPolicyR\x06access\x12G\n" +
 	"\x12dropped_namespaces\x18\xa0\x01 \x01(\v2\x17.kvgate.v1.NamespaceSetR\x11droppedNamespaces\x128\n" +
-	"\brestores\x18\xa1\x01 \x03(\v2\x1b.kvgate.v1.NamespaceRestoreR\brestores\"\x94\x02\n" +
+	"\brestores\x18\xa1\x01 \x03(\v2\x1b.kvgate.v1.NamespaceRestoreR\brestores\x12.\n" +
+	"\x05feeds\x18\x90\x03 \x01(\v2\x17.kvgate.v1.FeedSettingsR\x05feeds\"\x94\x02\n" +
 	"\x10NamespaceRestore\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\x12(\n" +
@@ -4454,12 +4496,14 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\fis_published\x18\x06 \x01(\bR\visPublished\"d\n" +
 	"\x11RestoredNamespace\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\rR\bsourceId\x122\n" +
-	"\tnamespace\x18\x02 \x01(\v2\x14.kvgate.v1.NamespaceR\tnamespace\"\xe2\x01\n" +
+	"\tnamespace\x18\x02 \x01(\v2\x14.kvgate.v1.NamespaceR\tnamespace\"\xdc\x02\n" +
 	"\x0fNamespaceChange\x127\n" +
 	"\areserve\x18\x01 \x01(\v2\x1b.kvgate.v1.NamespaceRestoreH\x00R\areserve\x12.\n" +
 	"\x12publish_restore_id\x18\x02 \x01(\rH\x00R\x10publishRestoreId\x12.\n" +
 	"\x12discard_restore_id\x18\x03 \x01(\rH\x00R\x10discardRestoreId\x12,\n" +
-	"\x11drop_namespace_id\x18\x04 \x01(\rH\x00R\x0fdropNamespaceIdB\b\n" +
+	"\x11drop_namespace_id\x18\x04 \x01(\rH\x00R\x0fdropNamespaceId\x12:\n" +
+	"\x18enable_feed_namespace_id\x18\x90\x03 \x01(\rH\x00R\x15enableFeedNamespaceId\x12<\n" +
+	"\x19disable_feed_namespace_id\x18\x91\x03 \x01(\rH\x00R\x16disableFeedNamespaceIdB\b\n" +
 	"\x06action\"\x81\x01\n" +
 	"\x0eConnectionCaps\x12\x1c\n" +
 	"\n" +
@@ -4839,13 +4883,14 @@ var file_internal_wire_cluster_proto_goTypes = []any{
 	(*NodeStatus)(nil),                // 48: kvgate.v1.NodeStatus
 	(*ShardProblem)(nil),              // 49: kvgate.v1.ShardProblem
 	(*NamespaceSet)(nil),              // 50: kvgate.v1.NamespaceSet
-	(*ShardKey)(nil),                  // 51: kvgate.v1.ShardKey
-	(*HashRange)(nil),                 // 52: kvgate.v1.HashRange
-	(*ShardLeader)(nil),               // 53: kvgate.v1.ShardLeader
-	(NodeCondition)(0),                // 54: kvgate.v1.NodeCondition
-	(RefusalReason)(0),                // 55: kvgate.v1.RefusalReason
-	(Code)(0),                         // 56: kvgate.v1.Code
-	(*Refusal)(nil),                   // 57: kvgate.v1.Refusal
+	(*FeedSettings)(nil),              // 51: kvgate.v1.FeedSettings
+	(*ShardKey)(nil),                  // 52: kvgate.v1.ShardKey
+	(*HashRange)(nil),                 // 53: kvgate.v1.HashRange
+	(*ShardLeader)(nil),               // 54: kvgate.v1.ShardLeader
+	(NodeCondition)(0),                // 55: kvgate.v1.NodeCondition
+	(RefusalReason)(0),                // 56: kvgate.v1.RefusalReason
+	(Code)(0),                         // 57: kvgate.v1.Code
+	(*Refusal)(nil),                   // 58: kvgate.v1.Refusal
 }
 var file_internal_wire_cluster_proto_depIdxs = []int32{
 	5,  // 0: kvgate.v1.ClusterState.nodes:type_name -> kvgate.v1.Node
@@ -4861,64 +4906,65 @@ var file_internal_wire_cluster_proto_depIdxs = []int32{
 	12, // 10: kvgate.v1.ClusterConfig.access:type_name -> kvgate.v1.AccessPolicy
 	50, // 11: kvgate.v1.ClusterConfig.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
 	7,  // 12: kvgate.v1.ClusterConfig.restores:type_name -> kvgate.v1.NamespaceRestore
-	8,  // 13: kvgate.v1.NamespaceRestore.namespaces:type_name -> kvgate.v1.RestoredNamespace
-	50, // 14: kvgate.v1.NamespaceRestore.replaced_namespaces:type_name -> kvgate.v1.NamespaceSet
-	15, // 15: kvgate.v1.RestoredNamespace.namespace:type_name -> kvgate.v1.Namespace
-	7,  // 16: kvgate.v1.NamespaceChange.reserve:type_name -> kvgate.v1.NamespaceRestore
-	13, // 17: kvgate.v1.AccessPolicy.tokens:type_name -> kvgate.v1.Token
-	14, // 18: kvgate.v1.AccessPolicy.revoked_certificates:type_name -> kvgate.v1.RevokedCertificate
-	51, // 19: kvgate.v1.Namespace.shard_key:type_name -> kvgate.v1.ShardKey
-	1,  // 20: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
-	52, // 21: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
-	17, // 22: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
-	19, // 23: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
-	18, // 24: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
-	2,  // 25: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
-	53, // 26: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
-	5,  // 27: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
-	27, // 28: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
-	26, // 29: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
-	54, // 30: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
-	54, // 31: kvgate.v1.PeerReport.reported_condition:type_name -> kvgate.v1.NodeCondition
-	18, // 32: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
-	30, // 33: kvgate.v1.ReplicaReport.version_samples:type_name -> kvgate.v1.VersionSample
-	31, // 34: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
-	55, // 35: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
-	28, // 36: kvgate.v1.ReplicaReport.snapshots:type_name -> kvgate.v1.SnapshotProgress
-	32, // 37: kvgate.v1.ShardUsage.largest_shard_key:type_name -> kvgate.v1.ShardKeyUsage
-	32, // 38: kvgate.v1.ShardUsage.busiest_shard_key:type_name -> kvgate.v1.ShardKeyUsage
-	32, // 39: kvgate.v1.OversizedShardKey.usage:type_name -> kvgate.v1.ShardKeyUsage
-	2,  // 40: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
-	37, // 41: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
-	18, // 42: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
-	38, // 43: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
-	39, // 44: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
-	36, // 45: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
-	18, // 46: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
-	56, // 47: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
-	2,  // 48: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
-	5,  // 49: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
-	6,  // 50: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
-	12, // 51: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
-	44, // 52: kvgate.v1.ClusterAdminRequest.dismiss_gateways:type_name -> kvgate.v1.DismissGateways
-	9,  // 53: kvgate.v1.ClusterAdminRequest.change_namespaces:type_name -> kvgate.v1.NamespaceChange
-	24, // 54: kvgate.v1.RelayRequest.node_report:type_name -> kvgate.v1.NodeReportRequest
-	35, // 55: kvgate.v1.RelayRequest.shard_admin:type_name -> kvgate.v1.ShardAdminRequest
-	2,  // 56: kvgate.v1.RelayRequest.push_cluster_state:type_name -> kvgate.v1.ClusterState
-	48, // 57: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
-	49, // 58: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
-	47, // 59: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
-	57, // 60: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
-	3,  // 61: kvgate.v1.ClusterStatus.lost_gateways:type_name -> kvgate.v1.KnownGateway
-	33, // 62: kvgate.v1.ClusterStatus.oversized_shard_keys:type_name -> kvgate.v1.OversizedShardKey
-	29, // 63: kvgate.v1.ClusterStatus.repair:type_name -> kvgate.v1.RepairProgress
-	5,  // 64: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
-	54, // 65: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	51, // 13: kvgate.v1.ClusterConfig.feeds:type_name -> kvgate.v1.FeedSettings
+	8,  // 14: kvgate.v1.NamespaceRestore.namespaces:type_name -> kvgate.v1.RestoredNamespace
+	50, // 15: kvgate.v1.NamespaceRestore.replaced_namespaces:type_name -> kvgate.v1.NamespaceSet
+	15, // 16: kvgate.v1.RestoredNamespace.namespace:type_name -> kvgate.v1.Namespace
+	7,  // 17: kvgate.v1.NamespaceChange.reserve:type_name -> kvgate.v1.NamespaceRestore
+	13, // 18: kvgate.v1.AccessPolicy.tokens:type_name -> kvgate.v1.Token
+	14, // 19: kvgate.v1.AccessPolicy.revoked_certificates:type_name -> kvgate.v1.RevokedCertificate
+	52, // 20: kvgate.v1.Namespace.shard_key:type_name -> kvgate.v1.ShardKey
+	1,  // 21: kvgate.v1.Replica.role:type_name -> kvgate.v1.ReplicaRole
+	53, // 22: kvgate.v1.ShardDescriptor.hash_range:type_name -> kvgate.v1.HashRange
+	17, // 23: kvgate.v1.ShardDescriptor.replicas:type_name -> kvgate.v1.Replica
+	19, // 24: kvgate.v1.ShardDescriptor.splits:type_name -> kvgate.v1.Split
+	18, // 25: kvgate.v1.Split.child:type_name -> kvgate.v1.ShardDescriptor
+	2,  // 26: kvgate.v1.WatchClusterStateResponse.state:type_name -> kvgate.v1.ClusterState
+	54, // 27: kvgate.v1.Leadership.shards:type_name -> kvgate.v1.ShardLeader
+	5,  // 28: kvgate.v1.NodeReport.node:type_name -> kvgate.v1.Node
+	27, // 29: kvgate.v1.NodeReport.replicas:type_name -> kvgate.v1.ReplicaReport
+	26, // 30: kvgate.v1.NodeReport.peers:type_name -> kvgate.v1.PeerReport
+	55, // 31: kvgate.v1.NodeReport.condition:type_name -> kvgate.v1.NodeCondition
+	55, // 32: kvgate.v1.PeerReport.reported_condition:type_name -> kvgate.v1.NodeCondition
+	18, // 33: kvgate.v1.ReplicaReport.shard:type_name -> kvgate.v1.ShardDescriptor
+	30, // 34: kvgate.v1.ReplicaReport.version_samples:type_name -> kvgate.v1.VersionSample
+	31, // 35: kvgate.v1.ReplicaReport.usage:type_name -> kvgate.v1.ShardUsage
+	56, // 36: kvgate.v1.ReplicaReport.refusal_reasons:type_name -> kvgate.v1.RefusalReason
+	28, // 37: kvgate.v1.ReplicaReport.snapshots:type_name -> kvgate.v1.SnapshotProgress
+	32, // 38: kvgate.v1.ShardUsage.largest_shard_key:type_name -> kvgate.v1.ShardKeyUsage
+	32, // 39: kvgate.v1.ShardUsage.busiest_shard_key:type_name -> kvgate.v1.ShardKeyUsage
+	32, // 40: kvgate.v1.OversizedShardKey.usage:type_name -> kvgate.v1.ShardKeyUsage
+	2,  // 41: kvgate.v1.BootstrapRequest.state:type_name -> kvgate.v1.ClusterState
+	37, // 42: kvgate.v1.ShardAdminRequest.change_replicas:type_name -> kvgate.v1.ChangeReplicas
+	18, // 43: kvgate.v1.ShardAdminRequest.destroy_removed_replica:type_name -> kvgate.v1.ShardDescriptor
+	38, // 44: kvgate.v1.ShardAdminRequest.trust_survivors:type_name -> kvgate.v1.TrustSurvivors
+	39, // 45: kvgate.v1.ShardAdminRequest.force_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
+	36, // 46: kvgate.v1.ShardAdminRequest.split_shard:type_name -> kvgate.v1.SplitShard
+	18, // 47: kvgate.v1.ForceReconfiguration.replaced:type_name -> kvgate.v1.ShardDescriptor
+	57, // 48: kvgate.v1.AdminResponse.code:type_name -> kvgate.v1.Code
+	2,  // 49: kvgate.v1.AdminResponse.state:type_name -> kvgate.v1.ClusterState
+	5,  // 50: kvgate.v1.JoinRequest.node:type_name -> kvgate.v1.Node
+	6,  // 51: kvgate.v1.ClusterAdminRequest.apply_config:type_name -> kvgate.v1.ClusterConfig
+	12, // 52: kvgate.v1.ClusterAdminRequest.change_access:type_name -> kvgate.v1.AccessPolicy
+	44, // 53: kvgate.v1.ClusterAdminRequest.dismiss_gateways:type_name -> kvgate.v1.DismissGateways
+	9,  // 54: kvgate.v1.ClusterAdminRequest.change_namespaces:type_name -> kvgate.v1.NamespaceChange
+	24, // 55: kvgate.v1.RelayRequest.node_report:type_name -> kvgate.v1.NodeReportRequest
+	35, // 56: kvgate.v1.RelayRequest.shard_admin:type_name -> kvgate.v1.ShardAdminRequest
+	2,  // 57: kvgate.v1.RelayRequest.push_cluster_state:type_name -> kvgate.v1.ClusterState
+	48, // 58: kvgate.v1.ClusterStatus.nodes:type_name -> kvgate.v1.NodeStatus
+	49, // 59: kvgate.v1.ClusterStatus.problems:type_name -> kvgate.v1.ShardProblem
+	47, // 60: kvgate.v1.ClusterStatus.shards:type_name -> kvgate.v1.ShardSummary
+	58, // 61: kvgate.v1.ClusterStatus.refusals:type_name -> kvgate.v1.Refusal
+	3,  // 62: kvgate.v1.ClusterStatus.lost_gateways:type_name -> kvgate.v1.KnownGateway
+	33, // 63: kvgate.v1.ClusterStatus.oversized_shard_keys:type_name -> kvgate.v1.OversizedShardKey
+	29, // 64: kvgate.v1.ClusterStatus.repair:type_name -> kvgate.v1.RepairProgress
+	5,  // 65: kvgate.v1.NodeStatus.node:type_name -> kvgate.v1.Node
+	55, // 66: kvgate.v1.NodeStatus.condition:type_name -> kvgate.v1.NodeCondition
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_cluster_proto_init() }
@@ -4927,6 +4973,7 @@ func file_internal_wire_cluster_proto_init() {
 		return
 	}
 	file_internal_wire_data_proto_init()
+	file_internal_wire_feed_state_proto_init()
 	file_internal_wire_health_proto_init()
 	file_internal_wire_namespace_proto_init()
 	file_internal_wire_refusal_proto_init()
@@ -4936,6 +4983,8 @@ func file_internal_wire_cluster_proto_init() {
 		(*NamespaceChange_PublishRestoreId)(nil),
 		(*NamespaceChange_DiscardRestoreId)(nil),
 		(*NamespaceChange_DropNamespaceId)(nil),
+		(*NamespaceChange_EnableFeedNamespaceId)(nil),
+		(*NamespaceChange_DisableFeedNamespaceId)(nil),
 	}
 	file_internal_wire_cluster_proto_msgTypes[23].OneofWrappers = []any{}
 	file_internal_wire_cluster_proto_msgTypes[33].OneofWrappers = []any{

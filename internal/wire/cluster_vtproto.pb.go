@@ -140,6 +140,7 @@ func (m *ClusterConfig) CloneVT() *ClusterConfig {
 	r.Shards = m.Shards.CloneVT()
 	r.Access = m.Access.CloneVT()
 	r.DroppedNamespaces = m.DroppedNamespaces.CloneVT()
+	r.Feeds = m.Feeds.CloneVT()
 	if rhs := m.Namespaces; rhs != nil {
 		tmpContainer := make([]*Namespace, len(rhs))
 		for k, v := range rhs {
@@ -272,6 +273,24 @@ func (m *NamespaceChange_DropNamespaceId) CloneVT() isNamespaceChange_Action {
 	}
 	r := new(NamespaceChange_DropNamespaceId)
 	r.DropNamespaceId = m.DropNamespaceId
+	return r
+}
+
+func (m *NamespaceChange_EnableFeedNamespaceId) CloneVT() isNamespaceChange_Action {
+	if m == nil {
+		return (*NamespaceChange_EnableFeedNamespaceId)(nil)
+	}
+	r := new(NamespaceChange_EnableFeedNamespaceId)
+	r.EnableFeedNamespaceId = m.EnableFeedNamespaceId
+	return r
+}
+
+func (m *NamespaceChange_DisableFeedNamespaceId) CloneVT() isNamespaceChange_Action {
+	if m == nil {
+		return (*NamespaceChange_DisableFeedNamespaceId)(nil)
+	}
+	r := new(NamespaceChange_DisableFeedNamespaceId)
+	r.DisableFeedNamespaceId = m.DisableFeedNamespaceId
 	return r
 }
 
@@ -1724,6 +1743,9 @@ func (this *ClusterConfig) EqualVT(that *ClusterConfig) bool {
 			}
 		}
 	}
+	if !this.Feeds.EqualVT(that.Feeds) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1903,6 +1925,40 @@ func (this *NamespaceChange_DropNamespaceId) EqualVT(thatIface isNamespaceChange
 		return false
 	}
 	if this.DropNamespaceId != that.DropNamespaceId {
+		return false
+	}
+	return true
+}
+
+func (this *NamespaceChange_EnableFeedNamespaceId) EqualVT(thatIface isNamespaceChange_Action) bool {
+	that, ok := thatIface.(*NamespaceChange_EnableFeedNamespaceId)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.EnableFeedNamespaceId != that.EnableFeedNamespaceId {
+		return false
+	}
+	return true
+}
+
+func (this *NamespaceChange_DisableFeedNamespaceId) EqualVT(thatIface isNamespaceChange_Action) bool {
+	that, ok := thatIface.(*NamespaceChange_DisableFeedNamespaceId)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.DisableFeedNamespaceId != that.DisableFeedNamespaceId {
 		return false
 	}
 	return true
@@ -4266,6 +4322,18 @@ func (m *ClusterConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Feeds != nil {
+		size, err := m.Feeds.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.Restores) > 0 {
 		for iNdEx := len(m.Restores) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Restores[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4590,6 +4658,34 @@ func (m *NamespaceChange_DropNamespaceId) MarshalToSizedBufferVT(dAtA []byte) (i
 	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DropNamespaceId))
 	i--
 	dAtA[i] = 0x20
+	return len(dAtA) - i, nil
+}
+func (m *NamespaceChange_EnableFeedNamespaceId) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *NamespaceChange_EnableFeedNamespaceId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnableFeedNamespaceId))
+	i--
+	dAtA[i] = 0x19
+	i--
+	dAtA[i] = 0x80
+	return len(dAtA) - i, nil
+}
+func (m *NamespaceChange_DisableFeedNamespaceId) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *NamespaceChange_DisableFeedNamespaceId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisableFeedNamespaceId))
+	i--
+	dAtA[i] = 0x19
+	i--
+	dAtA[i] = 0x88
 	return len(dAtA) - i, nil
 }
 func (m *ConnectionCaps) MarshalVT() (dAtA []byte, err error) {
@@ -7975,6 +8071,10 @@ func (m *ClusterConfig) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Feeds != nil {
+		l = m.Feeds.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8078,6 +8178,24 @@ func (m *NamespaceChange_DropNamespaceId) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.DropNamespaceId))
+	return n
+}
+func (m *NamespaceChange_EnableFeedNamespaceId) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.EnableFeedNamespaceId))
+	return n
+}
+func (m *NamespaceChange_DisableFeedNamespaceId) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.DisableFeedNamespaceId))
 	return n
 }
 func (m *ConnectionCaps) SizeVT() (n int) {
@@ -10474,6 +10592,42 @@ func (m *ClusterConfig) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 400:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Feeds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Feeds == nil {
+				m.Feeds = &FeedSettings{}
+			}
+			if err := m.Feeds.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10922,6 +11076,46 @@ func (m *NamespaceChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Action = &NamespaceChange_DropNamespaceId{DropNamespaceId: v}
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnableFeedNamespaceId", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Action = &NamespaceChange_EnableFeedNamespaceId{EnableFeedNamespaceId: v}
+		case 401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisableFeedNamespaceId", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Action = &NamespaceChange_DisableFeedNamespaceId{DisableFeedNamespaceId: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19437,6 +19631,42 @@ func (m *ClusterConfig) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 400:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Feeds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Feeds == nil {
+				m.Feeds = &FeedSettings{}
+			}
+			if err := m.Feeds.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19885,6 +20115,46 @@ func (m *NamespaceChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Action = &NamespaceChange_DropNamespaceId{DropNamespaceId: v}
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnableFeedNamespaceId", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Action = &NamespaceChange_EnableFeedNamespaceId{EnableFeedNamespaceId: v}
+		case 401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisableFeedNamespaceId", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Action = &NamespaceChange_DisableFeedNamespaceId{DisableFeedNamespaceId: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

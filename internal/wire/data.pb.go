@@ -74,35 +74,41 @@ const (
 	Method_METHOD_RESTORE Method = 66
 	// TelemetryRequest, Telemetry. Served by gateways.
 	Method_METHOD_TELEMETRY Method = 96
+	// ReadChangesRequest, ReadChangesResponse. A long poll, served by gateways.
+	Method_METHOD_READ_CHANGES Method = 400
+	// WaitForChangeRequest, AdminResponse. A long poll, from gateways to storage nodes.
+	Method_METHOD_WAIT_FOR_CHANGE Method = 401
 )
 
 // Enum value maps for Method.
 var (
 	Method_name = map[int32]string{
-		0:  "METHOD_UNSPECIFIED",
-		1:  "METHOD_EXECUTE",
-		2:  "METHOD_PROBE",
-		3:  "METHOD_WATCH_GATEWAYS",
-		4:  "METHOD_WATCH_CLUSTER_STATE",
-		5:  "METHOD_WATCH_LEADERSHIP",
-		12: "METHOD_PROBE_STORAGE",
-		16: "METHOD_HEARTBEAT",
-		17: "METHOD_PEER_BATCH",
-		18: "METHOD_CONFIRM_TERMS",
-		19: "METHOD_SNAPSHOT",
-		32: "METHOD_NODE_REPORT",
-		33: "METHOD_BOOTSTRAP",
-		34: "METHOD_PUSH_CLUSTER_STATE",
-		35: "METHOD_SHARD_ADMIN",
-		36: "METHOD_PUSH_CLUSTER_DELTA",
-		48: "METHOD_JOIN",
-		49: "METHOD_CLUSTER_ADMIN",
-		50: "METHOD_CLUSTER_STATUS",
-		51: "METHOD_RELAY",
-		64: "METHOD_OPEN_RANGE",
-		65: "METHOD_READ_RANGE",
-		66: "METHOD_RESTORE",
-		96: "METHOD_TELEMETRY",
+		0:   "METHOD_UNSPECIFIED",
+		1:   "METHOD_EXECUTE",
+		2:   "METHOD_PROBE",
+		3:   "METHOD_WATCH_GATEWAYS",
+		4:   "METHOD_WATCH_CLUSTER_STATE",
+		5:   "METHOD_WATCH_LEADERSHIP",
+		12:  "METHOD_PROBE_STORAGE",
+		16:  "METHOD_HEARTBEAT",
+		17:  "METHOD_PEER_BATCH",
+		18:  "METHOD_CONFIRM_TERMS",
+		19:  "METHOD_SNAPSHOT",
+		32:  "METHOD_NODE_REPORT",
+		33:  "METHOD_BOOTSTRAP",
+		34:  "METHOD_PUSH_CLUSTER_STATE",
+		35:  "METHOD_SHARD_ADMIN",
+		36:  "METHOD_PUSH_CLUSTER_DELTA",
+		48:  "METHOD_JOIN",
+		49:  "METHOD_CLUSTER_ADMIN",
+		50:  "METHOD_CLUSTER_STATUS",
+		51:  "METHOD_RELAY",
+		64:  "METHOD_OPEN_RANGE",
+		65:  "METHOD_READ_RANGE",
+		66:  "METHOD_RESTORE",
+		96:  "METHOD_TELEMETRY",
+		400: "METHOD_READ_CHANGES",
+		401: "METHOD_WAIT_FOR_CHANGE",
 	}
 	Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":         0,
@@ -129,6 +135,8 @@ var (
 		"METHOD_READ_RANGE":          65,
 		"METHOD_RESTORE":             66,
 		"METHOD_TELEMETRY":           96,
+		"METHOD_READ_CHANGES":        400,
+		"METHOD_WAIT_FOR_CHANGE":     401,
 	}
 )
 
@@ -191,31 +199,40 @@ const (
 	Code_CODE_NOT_LEADER Code = 18
 	// An earlier attempt with this request ID was applied, and its result is no longer kept.
 	Code_CODE_RESULT_EXPIRED Code = 19
+	// The changes that follow a cursor are no longer kept.
+	Code_CODE_CURSOR_EXPIRED Code = 400
+	// A cursor comes from another cluster, namespace or history.
+	Code_CODE_CURSOR_INVALID Code = 401
+	// The namespace has no change feed.
+	Code_CODE_FEED_DISABLED Code = 402
 )
 
 // Enum value maps for Code.
 var (
 	Code_name = map[int32]string{
-		0:  "CODE_OK",
-		1:  "CODE_NOT_FOUND",
-		2:  "CODE_INVALID_ARGUMENT",
-		3:  "CODE_NAMESPACE_NOT_FOUND",
-		4:  "CODE_TOO_LARGE",
-		5:  "CODE_UNAUTHENTICATED",
-		6:  "CODE_PERMISSION_DENIED",
-		7:  "CODE_REQUEST_FENCED",
-		8:  "CODE_NOT_AN_INTEGER",
-		9:  "CODE_INTEGER_OVERFLOW",
-		10: "CODE_REQUEST_ID_EXPIRED",
-		11: "CODE_CONDITION_FAILED",
-		12: "CODE_REQUEST_ID_CONFLICT",
-		13: "CODE_OVERLOADED",
-		14: "CODE_UNAVAILABLE",
-		15: "CODE_DEADLINE_EXCEEDED",
-		16: "CODE_OUTCOME_UNKNOWN",
-		17: "CODE_RESPONSE_FULL",
-		18: "CODE_NOT_LEADER",
-		19: "CODE_RESULT_EXPIRED",
+		0:   "CODE_OK",
+		1:   "CODE_NOT_FOUND",
+		2:   "CODE_INVALID_ARGUMENT",
+		3:   "CODE_NAMESPACE_NOT_FOUND",
+		4:   "CODE_TOO_LARGE",
+		5:   "CODE_UNAUTHENTICATED",
+		6:   "CODE_PERMISSION_DENIED",
+		7:   "CODE_REQUEST_FENCED",
+		8:   "CODE_NOT_AN_INTEGER",
+		9:   "CODE_INTEGER_OVERFLOW",
+		10:  "CODE_REQUEST_ID_EXPIRED",
+		11:  "CODE_CONDITION_FAILED",
+		12:  "CODE_REQUEST_ID_CONFLICT",
+		13:  "CODE_OVERLOADED",
+		14:  "CODE_UNAVAILABLE",
+		15:  "CODE_DEADLINE_EXCEEDED",
+		16:  "CODE_OUTCOME_UNKNOWN",
+		17:  "CODE_RESPONSE_FULL",
+		18:  "CODE_NOT_LEADER",
+		19:  "CODE_RESULT_EXPIRED",
+		400: "CODE_CURSOR_EXPIRED",
+		401: "CODE_CURSOR_INVALID",
+		402: "CODE_FEED_DISABLED",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":                  0,
@@ -238,6 +255,9 @@ var (
 		"CODE_RESPONSE_FULL":       17,
 		"CODE_NOT_LEADER":          18,
 		"CODE_RESULT_EXPIRED":      19,
+		"CODE_CURSOR_EXPIRED":      400,
+		"CODE_CURSOR_INVALID":      401,
+		"CODE_FEED_DISABLED":       402,
 	}
 )
 
@@ -299,6 +319,8 @@ const (
 	OperationType_OPERATION_TYPE_RESTORE OperationType = 100
 	// Stores value in a new row. sort_key is the prefix of its sort key, and the shard assigns the rest; see append.go.
 	OperationType_OPERATION_TYPE_APPEND OperationType = 140
+	// value is a ChangeQuery, and Result.value a ShardChanges. options.hash_range selects the shard. Only gateways create it.
+	OperationType_OPERATION_TYPE_READ_CHANGES OperationType = 400
 )
 
 // Enum value maps for OperationType.
@@ -320,6 +342,7 @@ var (
 		13:  "OPERATION_TYPE_SET_TTL",
 		100: "OPERATION_TYPE_RESTORE",
 		140: "OPERATION_TYPE_APPEND",
+		400: "OPERATION_TYPE_READ_CHANGES",
 	}
 	OperationType_value = map[string]int32{
 		"OPERATION_TYPE_UNSPECIFIED":  0,
@@ -338,6 +361,7 @@ var (
 		"OPERATION_TYPE_SET_TTL":      13,
 		"OPERATION_TYPE_RESTORE":      100,
 		"OPERATION_TYPE_APPEND":       140,
+		"OPERATION_TYPE_READ_CHANGES": 400,
 	}
 )
 
@@ -2498,7 +2522,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"is_partial\x18\x04 \x01(\bR\tisPartial\x12%\n" +
 	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable\x12\x14\n" +
 	"\x05zones\x182 \x03(\tR\x05zones\x12!\n" +
-	"\fzone_indexes\x183 \x03(\rR\vzoneIndexes*\xc8\x04\n" +
+	"\fzone_indexes\x183 \x03(\rR\vzoneIndexes*\xff\x04\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eMETHOD_EXECUTE\x10\x01\x12\x10\n" +
@@ -2523,7 +2547,9 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x11METHOD_OPEN_RANGE\x10@\x12\x15\n" +
 	"\x11METHOD_READ_RANGE\x10A\x12\x12\n" +
 	"\x0eMETHOD_RESTORE\x10B\x12\x14\n" +
-	"\x10METHOD_TELEMETRY\x10`*\xf4\x03\n" +
+	"\x10METHOD_TELEMETRY\x10`\x12\x18\n" +
+	"\x13METHOD_READ_CHANGES\x10\x90\x03\x12\x1b\n" +
+	"\x16METHOD_WAIT_FOR_CHANGE\x10\x91\x03*\xc1\x04\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x01\x12\x19\n" +
@@ -2545,7 +2571,10 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x14CODE_OUTCOME_UNKNOWN\x10\x10\x12\x16\n" +
 	"\x12CODE_RESPONSE_FULL\x10\x11\x12\x13\n" +
 	"\x0fCODE_NOT_LEADER\x10\x12\x12\x17\n" +
-	"\x13CODE_RESULT_EXPIRED\x10\x13*\xdb\x03\n" +
+	"\x13CODE_RESULT_EXPIRED\x10\x13\x12\x18\n" +
+	"\x13CODE_CURSOR_EXPIRED\x10\x90\x03\x12\x18\n" +
+	"\x13CODE_CURSOR_INVALID\x10\x91\x03\x12\x17\n" +
+	"\x12CODE_FEED_DISABLED\x10\x92\x03*\xfd\x03\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x16\n" +
@@ -2563,7 +2592,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x18OPERATION_TYPE_LIST_KEYS\x10\f\x12\x1a\n" +
 	"\x16OPERATION_TYPE_SET_TTL\x10\r\x12\x1a\n" +
 	"\x16OPERATION_TYPE_RESTORE\x10d\x12\x1a\n" +
-	"\x15OPERATION_TYPE_APPEND\x10\x8c\x01*\x8d\x01\n" +
+	"\x15OPERATION_TYPE_APPEND\x10\x8c\x01\x12 \n" +
+	"\x1bOPERATION_TYPE_READ_CHANGES\x10\x90\x03*\x8d\x01\n" +
 	"\fRefusalCause\x12\x1d\n" +
 	"\x19REFUSAL_CAUSE_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eREFUSAL_CAUSE_ENTRY_WORK_LIMIT\x10\x01\x12\x1f\n" +

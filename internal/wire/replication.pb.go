@@ -133,8 +133,13 @@ type ShardState struct {
 	// The same for the rows of watches, all of which have expired at watch_end_ms.
 	WatchNamespaces uint64 `protobuf:"fixed64,131,opt,name=watch_namespaces,json=watchNamespaces,proto3" json:"watch_namespaces,omitempty"`
 	WatchEndMs      uint64 `protobuf:"varint,132,opt,name=watch_end_ms,json=watchEndMs,proto3" json:"watch_end_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent until a namespace has a change feed.
+	Feeds *ShardFeeds `protobuf:"bytes,400,opt,name=feeds,proto3" json:"feeds,omitempty"`
+	// The version of the last change record, and the size of the records of its hour.
+	LastChangeVersion uint64 `protobuf:"varint,401,opt,name=last_change_version,json=lastChangeVersion,proto3" json:"last_change_version,omitempty"`
+	ChangeHourBytes   uint64 `protobuf:"varint,402,opt,name=change_hour_bytes,json=changeHourBytes,proto3" json:"change_hour_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -317,6 +322,27 @@ func (x *ShardState) GetWatchNamespaces() uint64 {
 func (x *ShardState) GetWatchEndMs() uint64 {
 	if x != nil {
 		return x.WatchEndMs
+	}
+	return 0
+}
+
+func (x *ShardState) GetFeeds() *ShardFeeds {
+	if x != nil {
+		return x.Feeds
+	}
+	return nil
+}
+
+func (x *ShardState) GetLastChangeVersion() uint64 {
+	if x != nil {
+		return x.LastChangeVersion
+	}
+	return 0
+}
+
+func (x *ShardState) GetChangeHourBytes() uint64 {
+	if x != nil {
+		return x.ChangeHourBytes
 	}
 	return 0
 }
@@ -670,8 +696,12 @@ type Command struct {
 	LaterClockMs uint64 `protobuf:"varint,9,opt,name=later_clock_ms,json=laterClockMs,proto3" json:"later_clock_ms,omitempty"`
 	// Added to ShardNamespaces.dropped before the requests apply. It needs entry version 5.
 	DroppedNamespaces *NamespaceSet `protobuf:"bytes,160,opt,name=dropped_namespaces,json=droppedNamespaces,proto3" json:"dropped_namespaces,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Starts and ends change feeds before the requests apply. It needs entry version 5.
+	Feeds *FeedSettings `protobuf:"bytes,400,opt,name=feeds,proto3" json:"feeds,omitempty"`
+	// Deletes the change records of the hours below this one. It needs entry version 5.
+	FirstKeptChangeHour uint32 `protobuf:"varint,401,opt,name=first_kept_change_hour,json=firstKeptChangeHour,proto3" json:"first_kept_change_hour,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -765,6 +795,20 @@ func (x *Command) GetDroppedNamespaces() *NamespaceSet {
 		return x.DroppedNamespaces
 	}
 	return nil
+}
+
+func (x *Command) GetFeeds() *FeedSettings {
+	if x != nil {
+		return x.Feeds
+	}
+	return nil
+}
+
+func (x *Command) GetFirstKeptChangeHour() uint32 {
+	if x != nil {
+		return x.FirstKeptChangeHour
+	}
+	return 0
 }
 
 // ConfigurationChange is the context of a Raft configuration entry.
@@ -2065,11 +2109,11 @@ var File_internal_wire_replication_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/wire/replication.proto\x12\tkvgate.v1\x1a\x1binternal/wire/cluster.proto\x1a\x18internal/wire/data.proto\x1a\x1ainternal/wire/health.proto\x1a\x1dinternal/wire/namespace.proto\"\x8c\x01\n" +
+	"\x1finternal/wire/replication.proto\x12\tkvgate.v1\x1a\x1binternal/wire/cluster.proto\x1a\x18internal/wire/data.proto\x1a\x1einternal/wire/feed_state.proto\x1a\x1ainternal/wire/health.proto\x1a\x1dinternal/wire/namespace.proto\"\x8c\x01\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12<\n" +
-	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\x81\b\n" +
+	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\x8d\t\n" +
 	"\n" +
 	"ShardState\x120\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -2098,7 +2142,10 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x16hash_header_namespaces\x18\x82\x01 \x01(\x06R\x14hashHeaderNamespaces\x12*\n" +
 	"\x10watch_namespaces\x18\x83\x01 \x01(\x06R\x0fwatchNamespaces\x12!\n" +
 	"\fwatch_end_ms\x18\x84\x01 \x01(\x04R\n" +
-	"watchEndMs\"\xbc\x02\n" +
+	"watchEndMs\x12,\n" +
+	"\x05feeds\x18\x90\x03 \x01(\v2\x15.kvgate.v1.ShardFeedsR\x05feeds\x12/\n" +
+	"\x13last_change_version\x18\x91\x03 \x01(\x04R\x11lastChangeVersion\x12+\n" +
+	"\x11change_hour_bytes\x18\x92\x03 \x01(\x04R\x0fchangeHourBytes\"\xbc\x02\n" +
 	"\x06Intent\x12\x19\n" +
 	"\bkey_hash\x18\x01 \x01(\x06R\akeyHash\x12!\n" +
 	"\fnamespace_id\x18\x02 \x01(\rR\vnamespaceId\x12#\n" +
@@ -2127,7 +2174,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12/\n" +
-	"\x05floor\x18\x04 \x01(\v2\x19.kvgate.v1.MinLogPositionR\x05floor\"\x86\x03\n" +
+	"\x05floor\x18\x04 \x01(\v2\x19.kvgate.v1.MinLogPositionR\x05floor\"\xec\x03\n" +
 	"\aCommand\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12.\n" +
 	"\brequests\x18\x03 \x03(\v2\x12.kvgate.v1.RequestR\brequests\x12)\n" +
@@ -2138,7 +2185,9 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x0fmigrate_records\x18\a \x01(\bR\x0emigrateRecords\x12(\n" +
 	"\x10min_last_version\x18\b \x01(\x04R\x0eminLastVersion\x12$\n" +
 	"\x0elater_clock_ms\x18\t \x01(\x04R\flaterClockMs\x12G\n" +
-	"\x12dropped_namespaces\x18\xa0\x01 \x01(\v2\x17.kvgate.v1.NamespaceSetR\x11droppedNamespaces\"\xad\x01\n" +
+	"\x12dropped_namespaces\x18\xa0\x01 \x01(\v2\x17.kvgate.v1.NamespaceSetR\x11droppedNamespaces\x12.\n" +
+	"\x05feeds\x18\x90\x03 \x01(\v2\x17.kvgate.v1.FeedSettingsR\x05feeds\x124\n" +
+	"\x16first_kept_change_hour\x18\x91\x03 \x01(\rR\x13firstKeptChangeHour\"\xad\x01\n" +
 	"\x13ConfigurationChange\x122\n" +
 	"\x15expected_config_index\x18\x02 \x01(\x04R\x13expectedConfigIndex\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x120\n" +
@@ -2298,13 +2347,15 @@ var file_internal_wire_replication_proto_goTypes = []any{
 	(*ShardDescriptor)(nil),      // 22: kvgate.v1.ShardDescriptor
 	(*ShardNamespaces)(nil),      // 23: kvgate.v1.ShardNamespaces
 	(*ForceReconfiguration)(nil), // 24: kvgate.v1.ForceReconfiguration
-	(*ShardKey)(nil),             // 25: kvgate.v1.ShardKey
-	(*HashRange)(nil),            // 26: kvgate.v1.HashRange
-	(*LoadPosition)(nil),         // 27: kvgate.v1.LoadPosition
-	(*Request)(nil),              // 28: kvgate.v1.Request
-	(*NamespaceSet)(nil),         // 29: kvgate.v1.NamespaceSet
-	(*Node)(nil),                 // 30: kvgate.v1.Node
-	(NodeCondition)(0),           // 31: kvgate.v1.NodeCondition
+	(*ShardFeeds)(nil),           // 25: kvgate.v1.ShardFeeds
+	(*ShardKey)(nil),             // 26: kvgate.v1.ShardKey
+	(*HashRange)(nil),            // 27: kvgate.v1.HashRange
+	(*LoadPosition)(nil),         // 28: kvgate.v1.LoadPosition
+	(*Request)(nil),              // 29: kvgate.v1.Request
+	(*NamespaceSet)(nil),         // 30: kvgate.v1.NamespaceSet
+	(*FeedSettings)(nil),         // 31: kvgate.v1.FeedSettings
+	(*Node)(nil),                 // 32: kvgate.v1.Node
+	(NodeCondition)(0),           // 33: kvgate.v1.NodeCondition
 }
 var file_internal_wire_replication_proto_depIdxs = []int32{
 	21, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
@@ -2314,40 +2365,42 @@ var file_internal_wire_replication_proto_depIdxs = []int32{
 	3,  // 4: kvgate.v1.ShardState.watches:type_name -> kvgate.v1.Watch
 	24, // 5: kvgate.v1.ShardState.pending_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
 	2,  // 6: kvgate.v1.ShardState.intents:type_name -> kvgate.v1.Intent
-	25, // 7: kvgate.v1.Intent.shard_key:type_name -> kvgate.v1.ShardKey
-	26, // 8: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
-	27, // 9: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
-	22, // 10: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
-	15, // 11: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.MinLogPosition
-	28, // 12: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
-	29, // 13: kvgate.v1.Command.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
-	22, // 14: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
-	22, // 15: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
-	8,  // 16: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
-	30, // 17: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
-	31, // 18: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
-	31, // 19: kvgate.v1.Heartbeat.reported_condition:type_name -> kvgate.v1.NodeCondition
-	10, // 20: kvgate.v1.Heartbeat.commit_notices:type_name -> kvgate.v1.CommitNotice
-	8,  // 21: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
-	12, // 22: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
-	13, // 23: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
-	16, // 24: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
-	17, // 25: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
-	22, // 26: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
-	14, // 27: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
-	15, // 28: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.MinLogPosition
-	22, // 29: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
-	22, // 30: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
-	15, // 31: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
-	15, // 32: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
-	8,  // 33: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
-	8,  // 34: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
-	1,  // 35: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	25, // 7: kvgate.v1.ShardState.feeds:type_name -> kvgate.v1.ShardFeeds
+	26, // 8: kvgate.v1.Intent.shard_key:type_name -> kvgate.v1.ShardKey
+	27, // 9: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
+	28, // 10: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
+	22, // 11: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
+	15, // 12: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.MinLogPosition
+	29, // 13: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
+	30, // 14: kvgate.v1.Command.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
+	31, // 15: kvgate.v1.Command.feeds:type_name -> kvgate.v1.FeedSettings
+	22, // 16: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
+	22, // 17: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
+	8,  // 18: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
+	32, // 19: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
+	33, // 20: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
+	33, // 21: kvgate.v1.Heartbeat.reported_condition:type_name -> kvgate.v1.NodeCondition
+	10, // 22: kvgate.v1.Heartbeat.commit_notices:type_name -> kvgate.v1.CommitNotice
+	8,  // 23: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
+	12, // 24: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
+	13, // 25: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
+	16, // 26: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
+	17, // 27: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
+	22, // 28: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
+	14, // 29: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
+	15, // 30: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.MinLogPosition
+	22, // 31: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
+	22, // 32: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
+	15, // 33: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
+	15, // 34: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
+	8,  // 35: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
+	8,  // 36: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
+	1,  // 37: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replication_proto_init() }
@@ -2357,6 +2410,7 @@ func file_internal_wire_replication_proto_init() {
 	}
 	file_internal_wire_cluster_proto_init()
 	file_internal_wire_data_proto_init()
+	file_internal_wire_feed_state_proto_init()
 	file_internal_wire_health_proto_init()
 	file_internal_wire_namespace_proto_init()
 	type x struct{}
