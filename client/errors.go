@@ -39,6 +39,12 @@ var (
 	// that the value which it returned is no longer kept. The write is not applied again.
 	ErrResultExpired = errors.New("kvgate: applied, result expired")
 
+	// ErrCursorExpired means that the changes which follow a cursor are no longer kept. ErrCursorInvalid means that the cursor
+	// comes from another cluster, namespace or history. After either, start again from an export or a scan.
+	ErrCursorExpired = errors.New("kvgate: change cursor expired")
+	ErrCursorInvalid = errors.New("kvgate: change cursor is invalid")
+	ErrFeedDisabled  = errors.New("kvgate: the namespace has no change feed")
+
 	// ErrClosed is the cause of a call that Client.Close ended or prevented.
 	ErrClosed = errors.New("kvgate: client is closed")
 )
@@ -113,6 +119,9 @@ var sentinels = map[Code]error{
 	"condition_failed":    ErrConditionFailed,
 	"request_id_conflict": ErrRequestIDConflict,
 	"result_expired":      ErrResultExpired,
+	"cursor_expired":      ErrCursorExpired,
+	"cursor_invalid":      ErrCursorInvalid,
+	"feed_disabled":       ErrFeedDisabled,
 	"overloaded":          ErrOverloaded,
 	"unavailable":         ErrUnavailable,
 	"outcome_unknown":     ErrOutcomeUnknown,

@@ -55,13 +55,22 @@ func (c *Cluster) discardRestore(ctx context.Context, restore *wire.NamespaceRes
 }
 
 func (c *Cluster) waitForDrop(ctx context.Context, namespaceID uint32) error {
+	err := c.waitForShards(ctx, func(state *wire.ShardState) bool { return state.Namespaces.GetDropped().Contains(namespaceID) })
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrDropUnconfirmed, err)
+	}
+	return nil
+}
+
+// waitForShards returns once the leader of every shard has a state that satisfies hasApplied.
+func (c *Cluster) waitForShards(ctx context.Context, hasApplied func(*wire.ShardState) bool) error {
 	pending, _ := c.excludeAbandonedShards([]*wire.HashRange{newFullRange()})
 	pending = c.splitByShard(pending)
-	err := runConcurrently(ctx, len(pending), c.options.Parallelism, func(ctx context.Context, index int) error {
+	return runConcurrently(ctx, len(pending), c.options.Parallelism, func(ctx context.Context, index int) error {
 		return retryPolicy{timeout: c.options.RetryTimeout}.runAttempts(ctx, func() (*wire.Result, error) {
 			return nil, c.traverseRanges(ctx, pending[index:index+1], traversal{rowsOnly: true, acceptsLocked: true,
 				visit: func(_ context.Context, shard *snapshot) error {
-					if !shard.State.Namespaces.GetDropped().Contains(namespaceID) {
+					if !hasApplied(shard.State) {
 						return fmt.Errorf("shard_id=%d has not applied it", shard.State.Shard.ShardId)
 					}
 					return nil
@@ -69,10 +78,6 @@ func (c *Cluster) waitForDrop(ctx context.Context, namespaceID uint32) error {
 			})
 		})
 	})
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrDropUnconfirmed, err)
-	}
-	return nil
 }
 
 func (c *Cluster) changeNamespaces(ctx context.Context, change *wire.NamespaceChange) (*wire.ClusterConfig, error) {

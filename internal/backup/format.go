@@ -129,7 +129,7 @@ func listMissingWorkers(ctx context.Context, store objectstore.Store) (map[int][
 		}
 		var worker Worker
 		_, _ = fmt.Sscanf(object.Name, shareFormat, &worker.Number, &worker.Count) // The name is compared next.
-		if getShareName(worker) == object.Name && worker.Count <= maxWorkerCount {
+		if getShareName(worker) == object.Name && worker.Count <= wire.MaxWorkerCount {
 			isFinished[worker], missing[worker.Count] = true, nil
 		}
 	}

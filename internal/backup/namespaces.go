@@ -50,6 +50,7 @@ func (f *namespaceFilter) deleteExcluded(entries *wire.BackupEntries) (deletedCo
 func (f *namespaceFilter) restrictConfig(current *wire.ClusterConfig, name string) (*wire.ClusterConfig, error) {
 	config := current.CloneVT()
 	config.Restores = nil
+	config.Feeds = nil
 	config.Namespaces = slices.DeleteFunc(config.Namespaces, func(namespace *wire.Namespace) bool {
 		return !f.Included.Contains(namespace.Id)
 	})

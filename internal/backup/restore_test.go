@@ -28,7 +28,7 @@ func TestOnlyPartsThatEveryShardHasLoadedAreSkipped(t *testing.T) {
 }
 
 func TestWorkersDivideHashesAndPartsExactly(t *testing.T) {
-	for _, count := range []int{1, 2, 7, 120, maxWorkerCount} {
+	for _, count := range []int{1, 2, 7, 120, wire.MaxWorkerCount} {
 		var shares, selected []*part
 		for number := range count {
 			var worker Worker

@@ -23,6 +23,11 @@ type RowSink interface {
 // partition are from one snapshot, which is at least as recent as the call. names has the namespaces that the sinks
 // need, by ID; they can also get rows of others. It fails if one of names is dropped meanwhile.
 func (c *Cluster) VisitRows(ctx context.Context, names map[uint32]string, progress *Progress, newSink func() RowSink) error {
+	return c.visitSnapshots(ctx, names, func(ctx context.Context, source *snapshot) error { return source.copyRows(ctx, newSink(), progress) })
+}
+
+// visitSnapshots calls copyRows for each of the snapshots that tile the rows of names.
+func (c *Cluster) visitSnapshots(ctx context.Context, names map[uint32]string, copyRows func(context.Context, *snapshot) error) error {
 	if err := c.checkReadable(); err != nil {
 		return err
 	}
@@ -37,15 +42,14 @@ func (c *Cluster) VisitRows(ctx context.Context, names map[uint32]string, progre
 				return fmt.Errorf("%w: namespace=%q was dropped after the start of the command", ErrConflict, name)
 			}
 		}
-		sink := newSink()
-		defer sink.Close()
-		return source.copyRows(ctx, sink, progress)
+		return copyRows(ctx, source)
 	}
 	return c.traverseRanges(ctx, readable, traversal{targetBytes: partBytes, rowsOnly: true, namespaces: namespaces, visit: visit})
 }
 
-// copyRows leaves the last partition of each read uncommitted, because the next read may continue it.
+// copyRows leaves the last partition of each read uncommitted, because the next read may continue it. It closes sink.
 func (s *snapshot) copyRows(ctx context.Context, sink RowSink, progress *Progress) error {
+	defer sink.Close()
 	commitRows := func(rows []*wire.BackupRow, endHash uint64) error {
 		if err := sink.AddRows(rows); err != nil {
 			return err

@@ -98,6 +98,8 @@ func classifyClientError(err *client.Error) (exitCode int, advice string) {
 		return exitConflict, "The record of this request ID is gone. Read the key to learn whether an earlier attempt applied."
 	case errors.Is(err, client.ErrResultExpired):
 		return exitConflict, "An earlier command with this --request-id was applied, and this one changed nothing. 'kvgate get' shows the current value."
+	case errors.Is(err, client.ErrCursorExpired), errors.Is(err, client.ErrCursorInvalid), errors.Is(err, client.ErrFeedDisabled):
+		return exitConflict, ""
 	case errors.Is(err, client.ErrNotAnInteger), errors.Is(err, client.ErrIntegerOverflow):
 		return exitConflict, "Nothing was changed. 'kvgate get' shows the current value."
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -22,7 +23,7 @@ import (
 
 func newExportCommand() *cobra.Command {
 	var flags transferFlags
-	var savedReplicaDirectory string
+	var savedReplicaDirectory, cursorPath string
 	command := &cobra.Command{
 		Use:   "export [FILE]",
 		Short: "Write all rows as JSON Lines, to a new file or stdout",
@@ -31,6 +32,9 @@ func newExportCommand() *cobra.Command {
 		Example: "  kvgate export rows.jsonl\n  kvgate export --namespace chat | gzip > chat.jsonl.gz",
 		Args:    expectArguments(0, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("cursor-file") {
+				return flags.exportWithCursor(command, arguments, cursorPath)
+			}
 			if command.Flags().Changed("saved-replica") {
 				return flags.runTransfer(command, func(ctx context.Context) error {
 					return flags.writeExport(command, arguments, func(output io.Writer) error {
@@ -50,7 +54,31 @@ func newExportCommand() *cobra.Command {
 	flags.registerSkipAbandonedShards(command)
 	command.Flags().StringVarP(&flags.namespace, "namespace", "n", "", "export only this namespace (or KVGATE_NAMESPACE; default all)")
 	command.Flags().StringVar(&savedReplicaDirectory, "saved-replica", "", "export this saved-shard-* directory of a storage node instead of the cluster")
+	command.Flags().StringVar(&cursorPath, "cursor-file", "", "also create this `file`, with the cursor of the changes that follow the rows")
 	return command
+}
+
+// exportWithCursor creates the cursor file only after the rows are complete.
+func (f *transferFlags) exportWithCursor(command *cobra.Command, arguments []string, cursorPath string) error {
+	switch {
+	case cursorPath == "" || len(arguments) > 0 && filepath.Clean(arguments[0]) == filepath.Clean(cursorPath):
+		return newUsageError("--cursor-file=%q must name a file of its own", cursorPath)
+	case f.namespace == "":
+		return newUsageError("--cursor-file needs --namespace, because each namespace has its own feed")
+	case command.Flags().Changed("saved-replica") || f.skipsAbandonedShards:
+		return newUsageError("--cursor-file needs every shard of the cluster, so it contradicts --saved-replica and --skip-abandoned-shards")
+	}
+	return f.runStorageTransfer(command, func(ctx context.Context, cluster *backup.Cluster, _ *transport.Pool) error {
+		return exportToFile(cursorPath, func(cursorOutput io.Writer) error {
+			return f.writeExport(command, arguments, func(output io.Writer) error {
+				cursor, err := jsonl.ExportWithCursor(ctx, cluster, f.namespace, output, &f.progress)
+				if err != nil {
+					return err
+				}
+				return writeCursor(cursorOutput, cursor)
+			})
+		})
+	})
 }
 
 // writeExport runs writeRows on the file that arguments name, or on stdout.
@@ -59,6 +87,9 @@ func (f *transferFlags) writeExport(command *cobra.Command, arguments []string, 
 		err := writeRows(output)
 		if errors.Is(err, jsonl.ErrNamespaceNotFound) || errors.Is(err, errNoSavedReplica) {
 			return usageError{err}
+		}
+		if errors.Is(err, backup.ErrFeedDisabled) {
+			return exitError{err, exitConflict, ""}
 		}
 		return classifyTransferError(err, "The export is incomplete.")
 	}

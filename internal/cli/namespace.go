@@ -17,10 +17,10 @@ import (
 func newNamespaceCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "namespace",
-		Short:   "List or drop namespaces; 'config apply' creates them",
+		Short:   "List or drop namespaces, or start their change feeds; 'config apply' creates them",
 		Example: "  kvgate namespace list\n  kvgate namespace drop chat-old --yes",
 	}
-	command.AddCommand(newNamespaceListCommand(), newNamespaceDropCommand())
+	command.AddCommand(newNamespaceListCommand(), newNamespaceDropCommand(), newEnableFeedCommand(), newDisableFeedCommand())
 	return requireSubcommand(command)
 }
 
@@ -30,6 +30,7 @@ type namespaceJSON struct {
 	State string `json:"state"`
 	// BackupID is that of the backup from which the namespace comes, if any.
 	BackupID string `json:"backup_id,omitempty"`
+	HasFeed  bool   `json:"feed"`
 }
 
 func describeNamespaces(config *wire.ClusterConfig) []namespaceJSON {
@@ -38,12 +39,13 @@ func describeNamespaces(config *wire.ClusterConfig) []namespaceJSON {
 		for _, namespace := range restore.ListNamespaces() {
 			backupIDs[namespace.Id] = backup.Hex(restore.BackupId).String()
 			if !restore.IsPublished {
-				described = append(described, namespaceJSON{namespace.Name, namespace.Id, "restoring", backupIDs[namespace.Id]})
+				described = append(described, namespaceJSON{namespace.Name, namespace.Id, "restoring", backupIDs[namespace.Id], false})
 			}
 		}
 	}
 	for _, namespace := range config.Namespaces {
-		described = append(described, namespaceJSON{namespace.Name, namespace.Id, "active", backupIDs[namespace.Id]})
+		hasFeed := config.Feeds.IsEnabled(namespace.Id)
+		described = append(described, namespaceJSON{namespace.Name, namespace.Id, "active", backupIDs[namespace.Id], hasFeed})
 	}
 	return described
 }
@@ -62,9 +64,10 @@ func newNamespaceListCommand() *cobra.Command {
 				if err != nil {
 					return newUnreachableError(err)
 				}
-				namespaces, rows := describeNamespaces(config), []string{"NAME\tID\tSTATE\tFROM BACKUP"}
+				namespaces, rows := describeNamespaces(config), []string{"NAME\tID\tSTATE\tFEED\tFROM BACKUP"}
 				for _, namespace := range namespaces {
-					rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s", namespace.Name, namespace.ID, namespace.State, namespace.BackupID))
+					rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s",
+						namespace.Name, namespace.ID, namespace.State, formatFeedState(namespace.HasFeed), namespace.BackupID))
 				}
 				return flags.printResult(command.OutOrStdout(), map[string]any{"namespaces": namespaces}, alignColumns(rows))
 			})

@@ -83,7 +83,7 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 	addGroup("Administration:", newInitCommand(), newStatusCommand(), newProbeCommand(), newDashboardCommand(), newNodeCommand(),
 		newShardCommand(), newCredentialsCommand(), newTokenCommand(), newConfigCommand(), newNamespaceCommand())
 	addGroup("Backup and bulk transfer:", newBackupCommand(), newRestoreCommand(), newImportCommand(), newImportRedisCommand(),
-		newExportCommand(), newCompareCommand(), newCompareRedisCommand())
+		newExportCommand(), newChangesCommand(), newCompareCommand(), newCompareRedisCommand())
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
 		if strings.HasPrefix(err.Error(), "unknown shorthand flag") {
 			return fmt.Errorf("%w (put -- before an argument that starts with -)", err)

@@ -9,7 +9,7 @@ import (
 func changeNamespaces(state *wire.ClusterState, change *wire.NamespaceChange) error {
 	if !wire.RuleNamespaceLifeCycle.IsActive(state.EntryVersion) {
 		return wire.NewRequestError(wire.CodeConditionFailed,
-			"the cluster has entry_version=%d, which can neither restore nor drop a namespace; upgrade every "+
+			"the cluster has entry_version=%d, which can neither restore nor drop a namespace, nor start its feed; upgrade every "+
 				"storage node first", state.EntryVersion)
 	}
 	revised, err := topology.ChangeNamespaces(state.Config, change)

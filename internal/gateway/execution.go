@@ -108,6 +108,10 @@ func (e *execution) getQueueDelay(startedAt time.Time) time.Duration {
 func (e *execution) prepareTaskLocked(now time.Time, index int, operation *wire.Operation) {
 	task := &e.tasks[index]
 	task.operation = operation
+	if e.resources.changeNamespaceID != 0 {
+		e.prepareChangeReadLocked(index)
+		return
+	}
 	if failure := wire.ValidateOperation(operation); failure != nil {
 		e.setResultLocked(index, failure)
 		return

@@ -94,8 +94,9 @@ type Gateway struct {
 	fullShardsUntil atomic.Int64
 	hotPartitions   hotPartitionSet
 	// parked counts the requests that wait for a leader.
-	parked      quota.Destination
-	stateChecks singleflight.Group
+	parked        quota.Destination
+	stateChecks   singleflight.Group
+	changeWaiters changeWaiters
 
 	// ctx ends at Close, and announcement at Withdraw or Close.
 	ctx              context.Context
@@ -184,6 +185,8 @@ func (g *Gateway) Handle(call *transport.Call) {
 	switch call.Method {
 	case wire.Method_METHOD_EXECUTE:
 		g.handleAuthorizedExecute(call)
+	case wire.Method_METHOD_READ_CHANGES:
+		g.handleReadChanges(call)
 	case wire.Method_METHOD_PROBE:
 		g.handleProbe(call)
 	case wire.Method_METHOD_WATCH_GATEWAYS:
@@ -328,6 +331,7 @@ func (g *Gateway) rerouteOnViewChange() {
 		case <-g.ctx.Done():
 			return
 		case <-g.viewChanged:
+			g.changeWaiters.announceRoutes()
 			for _, execution := range g.listExecutions() {
 				execution.reconcileAttempts()
 			}

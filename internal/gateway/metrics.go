@@ -17,14 +17,15 @@ import (
 
 // The causes of refusals, besides those of package limiter.
 const (
-	causeDeadline  = "deadline"
-	causeOverload  = "overload"
-	causeNotReady  = "not_ready"
-	causeCancelled = "cancelled"
-	causeNoLeader  = "no_leader"
-	causeNodeLimit = "node_limit"
-	causeStorage   = "storage"
-	causeMemory    = "memory"
+	causeDeadline      = "deadline"
+	causeOverload      = "overload"
+	causeNotReady      = "not_ready"
+	causeCancelled     = "cancelled"
+	causeNoLeader      = "no_leader"
+	causeNodeLimit     = "node_limit"
+	causeStorage       = "storage"
+	causeMemory        = "memory"
+	causeChangeWaiters = "change_waiters"
 )
 
 // metrics are updated once per frame, never per call.
@@ -76,7 +77,7 @@ func newMetrics(g *Gateway) *metrics {
 	refusals := prometheus.NewCounterVec(prometheus.CounterOpts{Name: prefix + "refused_calls_total", Help: "Calls refused, by cause."}, []string{"cause"})
 	for _, cause := range []string{
 		quota.CauseCallLimit, quota.CauseByteLimit, quota.CauseTenantLimit, quota.CauseLookupRate, causeDeadline, causeOverload,
-		causeNotReady, causeCancelled, causeNoLeader, causeNodeLimit, causeStorage, causeMemory,
+		causeNotReady, causeCancelled, causeNoLeader, causeNodeLimit, causeStorage, causeMemory, causeChangeWaiters,
 	} {
 		m.refusals[cause] = refusals.WithLabelValues(cause)
 	}
@@ -91,6 +92,7 @@ func newMetrics(g *Gateway) *metrics {
 	addGauge("queue_delay_seconds", "Recent wait of a request before the gateway began to work on it.", func() float64 {
 		return g.admission.GetDelay(time.Now(), admission.Queue).Seconds()
 	})
+	addGauge("change_waiters", "Reads of the change feed that wait for a change.", func() float64 { return float64(g.changeWaiters.GetCount()) })
 	addGauge("config_revision", "Revision of the configuration in use.", func() float64 { return float64(g.view.Load().settings.revision) })
 	addGauge("concurrency_ratio", "Recent concurrency over the fleet's mean; 0 if that is unknown.", func() float64 { return g.ConcurrencyRatio(time.Now()) })
 	addGauge("request_buffer_bytes", "Memory held by requests.", func() float64 { return float64(g.limiter.Requests.Used()) })

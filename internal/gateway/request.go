@@ -68,12 +68,18 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 }
 
 func (g *Gateway) executeOnce(ctx context.Context, request *wire.Request, receivedAt, deadline time.Time, results *quota.Charge) *wire.Response {
+	sizeBytes := request.SizeVT()
+	held := resources{tenant: g.limiter.GetTenant(request.Tenant), isRequestCharged: sizeBytes > quota.MaxSmallBytes, resultCharge: results}
+	return g.executeWithResources(ctx, request, receivedAt, deadline, sizeBytes, held)
+}
+
+func (g *Gateway) executeWithResources(
+	ctx context.Context, request *wire.Request, receivedAt, deadline time.Time, sizeBytes int, held resources,
+) *wire.Response {
 	if ctx.Err() != nil {
 		return g.refuseAsUnavailable(time.Now(), request.Tenant, causeCancelled, len(request.Operations), "the request was cancelled before it was sent")
 	}
 	responses := make(chan *wire.Response, 1)
-	sizeBytes := request.SizeVT()
-	held := resources{tenant: g.limiter.GetTenant(request.Tenant), isRequestCharged: sizeBytes > quota.MaxSmallBytes, resultCharge: results}
 	execution := g.startRequest(request, receivedAt, deadline, sizeBytes, held, func(response *wire.Response) { responses <- response })
 	select {
 	case response := <-responses:

@@ -23,6 +23,8 @@ type resources struct {
 	reservation quota.Reservation
 	// isRequestCharged means that the caller of Execute accounts for the request's bytes.
 	isRequestCharged bool
+	// changeNamespaceID is 0 unless the gateway has created the operations, to read the changes of that namespace.
+	changeNamespaceID uint32
 	// hasReservedReads is set once a task has been resized.
 	hasReservedReads bool
 	// The request's first large read sets hasAcceptedLargeReads or pacingRefusal.
@@ -251,7 +253,7 @@ func (e *execution) retainResponseLocked(now time.Time, frame *frame, response *
 
 func returnsData(operation *wire.Operation, result *wire.Result) bool {
 	return result.Code == wire.CodeOK && (operation.Type == wire.OpGet || operation.Type == wire.OpScan || operation.Type == wire.OpRedisRead ||
-		operation.Type == wire.OpListKeys)
+		operation.Type == wire.OpListKeys || operation.Type == wire.OpReadChanges)
 }
 
 // refuseDiscardedLocked ends the tasks of a frame whose response the transport discarded. Sending

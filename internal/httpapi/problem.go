@@ -92,9 +92,9 @@ func getHTTPStatus(code wire.Code) int {
 		return http.StatusForbidden
 	case wire.CodeNotFound, wire.CodeNamespaceNotFound:
 		return http.StatusNotFound
-	case wire.CodeRequestFenced, wire.CodeNotAnInteger, wire.CodeIntegerOverflow:
+	case wire.CodeRequestFenced, wire.CodeNotAnInteger, wire.CodeIntegerOverflow, wire.CodeFeedDisabled:
 		return http.StatusConflict
-	case wire.CodeRequestIDExpired, wire.CodeResultExpired:
+	case wire.CodeRequestIDExpired, wire.CodeResultExpired, wire.CodeCursorExpired, wire.CodeCursorInvalid:
 		return http.StatusGone
 	case wire.CodeConditionFailed:
 		return http.StatusPreconditionFailed

@@ -27,12 +27,14 @@ const (
 	parameterStart
 	parameterEnd
 	parameterPurge
+	parameterWait
+	parameterWorker
 	parameterCount
 )
 
 var parameterNames = [parameterCount]string{
 	"timeout", "ttl", "increment", "limit", "prefix", "reverse", "cursor", "all", "partition_key", "initial_ttl", "start", "end",
-	"purge",
+	"purge", "wait", "worker",
 }
 
 type parameterSet uint16

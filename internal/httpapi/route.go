@@ -148,6 +148,10 @@ func (e *exchange) parsePath(path string) (*resource, *problem) {
 		if action == "resolve" {
 			return &resolveResource, e.setNamespace(unescapeSegment(namespace))
 		}
+	} else if namespace, ok := strings.CutPrefix(path, "/v1/changes/"); ok {
+		if !strings.Contains(namespace, "/") && e.server.options.Changes != nil {
+			return &changesResource, e.setNamespace(unescapeSegment(namespace))
+		}
 	} else if path == "/v1/batch" {
 		return &batchResource, nil
 	} else if path == descriptionPath {
@@ -155,7 +159,7 @@ func (e *exchange) parsePath(path string) (*resource, *problem) {
 	}
 	return nil, newProblem(http.StatusNotFound, wire.CodeNotFound.Name(), "path=%.100q is not an endpoint, expected one of "+
 		"/v1/kv/{namespace}/{partition_key}/{sort_key}, /v1/kv/{namespace}/{partition_key}, /v1/batch, "+
-		"/v1/requests/{namespace}/{request_id}, /v1/requests/{namespace}/{request_id}/resolve, %s", path, descriptionPath)
+		"/v1/requests/{namespace}/{request_id}, /v1/requests/{namespace}/{request_id}/resolve, /v1/changes/{namespace}, %s", path, descriptionPath)
 }
 
 // unescapeSegment cannot fail: net/http has already rejected a path with a malformed escape.

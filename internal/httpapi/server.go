@@ -69,6 +69,8 @@ type Options struct {
 	AuthenticateToken func(token string, now time.Time) (*wire.Grant, *wire.Result)
 	// CheckAnonymous returns nil or a failure for each request, if AuthenticateToken is nil. It may be nil.
 	CheckAnonymous func(*http.Request) *wire.Result
+	// Changes serves /v1/changes. Without it, that path does not exist.
+	Changes ChangeReader
 	// Fleet may be nil.
 	Fleet  Fleet
 	Logger *slog.Logger
@@ -90,6 +92,7 @@ type Server struct {
 	limiter            *connlimit.Limiter
 	connectionCount    atomic.Int64
 	uploads, downloads transferSet
+	changeWaiters      quota.WaiterSet
 	// overhead is nil without overload protection.
 	overhead *quota.Scheduler
 	cpuDelay delayMeter
@@ -228,12 +231,20 @@ func (e *exchange) executeOperation() (*wire.Result, *problem) {
 	return result, nil
 }
 
-func (e *exchange) executeCall() (*wire.Response, *problem) {
+// checkCall precedes each execution of e.call.
+func (e *exchange) checkCall() *problem {
 	if problem := e.checkToken(); problem != nil {
-		return nil, problem
+		return problem
 	}
 	if failure := cmp.Or(wire.ValidateRequest(&e.call), e.grant.AuthorizeRequest(&e.call)); failure != nil {
-		return nil, newResultProblem(failure, nil)
+		return newResultProblem(failure, nil)
+	}
+	return nil
+}
+
+func (e *exchange) executeCall() (*wire.Response, *problem) {
+	if problem := e.checkCall(); problem != nil {
+		return nil, problem
 	}
 	if !e.protectConnection() {
 		return nil, newResultProblem(connectionShareRefusal, nil)

@@ -52,6 +52,10 @@ type Batch struct {
 	changesCursor bool
 	// pointDeletionBytes counts toward maxPointDeletionBytes.
 	pointDeletionBytes int
+	// change is nil unless the current write belongs to a namespace with a feed.
+	change *changeRecorder
+	// firstKeptChangeHour is 0 unless the batch trims the change table.
+	firstKeptChangeHour uint32
 }
 
 // applyState is the part of a Batch that outlasts the commit of a part.
@@ -98,9 +102,9 @@ func (b *Batch) GetState() *wire.ShardState {
 	return b.state
 }
 
-// SkipVersions leaves the next count key versions unused.
+// SkipVersions leaves the next count key versions unused, and invalidates the cursors of the shard's feeds.
 func (b *Batch) SkipVersions(count uint64) {
-	b.state.LastVersion += count
+	b.raiseLastVersion(b.state.LastVersion + count)
 }
 
 // Apply executes the log entry at index. A nil command only advances the applied index. The results
@@ -144,7 +148,9 @@ func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [
 	if err := b.adoptEntryVersion(command); err != nil {
 		return nil, err
 	}
-	b.state.LastVersion = max(b.state.LastVersion, command.MinLastVersion)
+	b.raiseLastVersion(command.MinLastVersion)
+	b.applyFeedSettings(command.Feeds)
+	b.trimChanges(command.FirstKeptChangeHour)
 	b.dropNamespaces(command.DroppedNamespaces)
 	if command.MigrateRecords && b.progress.OperationCount == 0 {
 		if err := b.migrateRecords(); err != nil {
@@ -221,9 +227,12 @@ func (b *Batch) Commit() error {
 	b.deleteTakenFragments()
 	sh, state := b.shard, b.state
 	b.memory.cacheUpdate.Start(sh.cache)
+	b.prepareChangeIndex()
 	err := b.commitChanges()
 	if err == nil {
 		b.memory.cacheUpdate.Finish(&sh.applyBuffers)
+		sh.state.Store(state)
+		sh.changes.wakeWaiters(b.memory.changedHashes)
 		b.memory.release()
 	}
 	b.view.pendingRows.release()
@@ -231,7 +240,6 @@ func (b *Batch) Commit() error {
 	if err != nil {
 		return fmt.Errorf("commit index=%d of shard_id=%d: %w", state.AppliedIndex, state.Shard.ShardId, err)
 	}
-	sh.state.Store(state)
 	return nil
 }
 
@@ -264,6 +272,9 @@ func (b *Batch) writeTo(batch *pebble.Batch) error {
 		return err
 	}
 	b.memory.cacheUpdate.UpdateDeadRanges()
+	if err := b.writeChangeTrim(batch); err != nil {
+		return err
+	}
 	// In key order, the memtable inserts share most of their search path.
 	b.view.pendingRecords.sortRecords()
 	for key, encoded := range b.view.pendingRecords.listRecords() {

@@ -24,7 +24,7 @@ func (b *Batch) isBufferable() bool {
 	previous, rows := b.shard.State(), b.view.pendingRows
 	if b.state.Shard != previous.Shard || b.state.RequestWatermarkMs != previous.RequestWatermarkMs || b.state.EntryVersion != previous.EntryVersion ||
 		b.state.IsCorrupt != previous.IsCorrupt || b.state.PendingReconfiguration != previous.PendingReconfiguration ||
-		b.state.Namespaces != previous.Namespaces ||
+		b.state.Namespaces != previous.Namespaces || b.state.Feeds != previous.Feeds ||
 		b.discard != nil || b.compactedPrefixes != nil || b.changesCursor || rows != nil && rows.deletedPrefixes != nil {
 		return false
 	}
@@ -94,6 +94,8 @@ func (r *PendingRead) drainBuffers() (err error) {
 	for index := 0; index < len(r.steps) && err == nil; index++ {
 		if call := r.steps[index].call; call.Operation.Type == wire.OpLookup || call.Operation.Type == wire.OpListKeys {
 			err = call.Shard.buffer.Drain()
+		} else if call.Operation.Type == wire.OpReadChanges {
+			err = r.steps[index].drainChanges()
 		} else {
 			err = call.Shard.buffer.DrainGroup(call.Hash)
 		}

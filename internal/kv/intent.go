@@ -35,10 +35,11 @@ func findIntents(state *wire.ShardState, hash uint64) (start, end int) {
 	return start, end
 }
 
-// ListIntents returns the intents on the partition of operation: one write, or any number of reads. Lookups, key listings and
-// restore steps have none. The caller must not modify them.
+// ListIntents returns the intents on the partition of operation: one write, or any number of reads. Lookups, key listings,
+// reads of changes and restore steps have none. The caller must not modify them.
 func ListIntents(state *wire.ShardState, namespaceID uint32, operation *wire.Operation) (intents []*wire.Intent) {
-	if len(state.GetIntents()) == 0 || operation.Type == wire.OpLookup || operation.Type == wire.OpListKeys || operation.Type == wire.OpRestore {
+	if len(state.GetIntents()) == 0 || operation.Type == wire.OpLookup || operation.Type == wire.OpListKeys ||
+		operation.Type == wire.OpRestore || operation.Type == wire.OpReadChanges {
 		return nil
 	}
 	start, end := findIntents(state, wire.HashKey(operation.PartitionKey))

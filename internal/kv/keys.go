@@ -33,6 +33,7 @@ const (
 	tableKeyedOpaqueRecords byte = 0x26
 	tableKeyedResults       byte = 0x27
 	tablePurgeMarks         byte = 0x28
+	tableChanges            byte = 0x29
 )
 
 const (
@@ -65,7 +66,8 @@ func (s segment) isKeyed() bool {
 
 // holdsRequestRecords reports whether the segment has the records of requests, and not just rows or what records refer to.
 func (s segment) holdsRequestRecords() bool {
-	return s.table != tableRows && s.table != tableOpaqueResults && s.table != tableKeyedResults && s.table != tablePurgeMarks
+	return s.table != tableRows && s.table != tableOpaqueResults && s.table != tableKeyedResults && s.table != tablePurgeMarks &&
+		s.table != tableChanges
 }
 
 func getHour(timeMs uint64) uint32 {
@@ -227,7 +229,7 @@ type dataKey struct {
 }
 
 func decodeDataKey(key []byte) (dataKey, error) {
-	if len(key) == 0 || key[0] != tableRows && (key[0] < tableNativeRecords || key[0] > tablePurgeMarks) {
+	if len(key) == 0 || key[0] != tableRows && (key[0] < tableNativeRecords || key[0] > tableChanges) {
 		return dataKey{}, fmt.Errorf("key=%x is not in a data table", key)
 	}
 	decoded, rest := dataKey{segment: segment{table: key[0]}}, key[1:]

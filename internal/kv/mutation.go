@@ -45,6 +45,7 @@ type savepoint struct {
 // them takes no time that grows with the rest of the batch.
 func (b *Batch) startChanges() savepoint {
 	b.view.pendingRows = newOverlay(b.view.pendingRows)
+	b.change.setSavepoint()
 	return savepoint{b.state.LastVersion, b.state.Watches}
 }
 
@@ -54,6 +55,7 @@ func (b *Batch) keepChanges() error {
 }
 
 func (b *Batch) undoChanges(saved savepoint) {
+	b.change.undoEffects()
 	b.releaseChanges()
 	if b.state.LastVersion = saved.lastVersion; wire.RuleExactWatchEnds.IsActive(b.state.EntryVersion) {
 		b.state.Watches = saved.watches
@@ -113,11 +115,11 @@ func (b *Batch) applySingleMutation(target partition, operation *wire.Operation)
 		return b.newWorkLimitResult(), nil
 	}
 	b.endWatchRow(key)
-	b.view.pendingRows.deletePrefix(key)
+	b.deletePrefix(key)
 	// A non-empty prefix could match the elements of a list without its header.
 	if len(operation.SortKey) == 0 && wire.RuleLists.IsActive(b.state.EntryVersion) {
 		target.namespaceID |= wire.ListNamespaceBit
-		b.view.pendingRows.deletePrefix(target.encodeRowKey(nil))
+		b.deletePrefix(target.encodeRowKey(nil))
 	}
 	return &wire.Result{}, nil
 }
@@ -150,8 +152,7 @@ func (b *Batch) applyRowMutation(key []byte, operation *wire.Operation) (*wire.R
 	switch operation.Type {
 	case wire.OpDelete:
 		if previous.Version != 0 {
-			b.endWatchRow(key)
-			b.view.pendingRows.setRow(key, layout.Row{})
+			b.deleteRow(key)
 		}
 		return &wire.Result{Version: previous.Version}, nil
 	case wire.OpIncrement:
@@ -185,7 +186,20 @@ func (b *Batch) putRow(key []byte, updated layout.Row) (replaced layout.Row) {
 	b.state.LastVersion++
 	updated.Version = b.state.LastVersion
 	b.endWatchesOfRow(key)
+	b.change.addRow(key, updated)
 	return b.view.pendingRows.setRow(key, b.adaptToHashHeader(key, updated))
+}
+
+// deleteRow, deletePrefix and putRow are the only ways in which a client's write changes rows, so that the feed misses none.
+func (b *Batch) deleteRow(key []byte) {
+	b.endWatchRow(key)
+	b.change.addRow(key, layout.Row{})
+	b.view.pendingRows.setRow(key, layout.Row{})
+}
+
+func (b *Batch) deletePrefix(prefix []byte) {
+	b.change.addPrefixDeletion(prefix)
+	b.view.pendingRows.deletePrefix(prefix)
 }
 
 // checkCondition returns nil if the operation's condition holds. A version of 0 means an absent key.

@@ -132,6 +132,8 @@ func (r *SnapshotReceiver) validateEntry(key, value []byte) (segment, error) {
 		err = fmt.Errorf("key=%x does not follow key=%x", key, r.lastKey)
 	case decoded.segment == rowSegment:
 		_, err = layout.DecodeStoredRow(key, value)
+	case decoded.segment.table == tableChanges:
+		_, err = decodeChangeRecord(key, value)
 	default:
 		_, err = decodeRecord(key, value)
 	}

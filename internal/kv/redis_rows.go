@@ -247,14 +247,13 @@ func (r *redisRows) setRow(target partition, sortKey []byte, stored layout.Row) 
 
 func (r *redisRows) deleteRow(target partition, sortKey []byte) {
 	if key := r.chargeRowKey(target, sortKey); key != nil {
-		r.step.batch.endWatchRow(key)
-		r.view.pendingRows.setRow(key, layout.Row{})
+		r.step.batch.deleteRow(key)
 	}
 }
 
 func (r *redisRows) deletePrefix(target partition, prefix []byte) {
 	if key := r.chargeRowKey(target, prefix); key != nil {
-		r.view.pendingRows.deletePrefix(key)
+		r.step.batch.deletePrefix(key)
 	}
 }
 

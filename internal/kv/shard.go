@@ -43,11 +43,13 @@ type Shard struct {
 	// applyBuffers belongs to the apply goroutine.
 	applyBuffers cache.Buffers
 	valueChanges valueChanges
+	changes      changeIndex
 }
 
 func (s *Store) newShard(state *wire.ShardState) *Shard {
 	shard := &Shard{store: s, cache: s.rowCache.NewShard(), buffer: s.engine.NewWriteBuffer()}
 	shard.valueChanges.initialIndex = state.AppliedIndex
+	shard.changes.initialVersion = state.LastChangeVersion
 	shard.hashHeaderNamespaces.Store(state.HashHeaderNamespaces)
 	shard.state.Store(state)
 	return shard

@@ -34,6 +34,9 @@ func copyState(state *wire.ShardState) *wire.ShardState {
 		HashHeaderNamespaces:   state.HashHeaderNamespaces,
 		WatchNamespaces:        state.WatchNamespaces,
 		WatchEndMs:             state.WatchEndMs,
+		Feeds:                  state.Feeds,
+		LastChangeVersion:      state.LastChangeVersion,
+		ChangeHourBytes:        state.ChangeHourBytes,
 	}
 }
 

@@ -127,6 +127,10 @@ func addEntryToChecksum(digest *xxhash.Digest, key, value []byte) error {
 		value = header.Value[min(firstVersionOffset, len(header.Value)):]
 	case key[0] == tableRows:
 		value = layout.TrimChecksum(value)
+	case key[0] == tableChanges:
+		if _, err := decodeChangeRecord(key, value); err != nil {
+			return engine.MarkCorruption(fmt.Errorf("key=%x: %w", key, err))
+		}
 	default:
 		stored, err := decodeRecord(key, value)
 		if err != nil {
@@ -192,7 +196,7 @@ func (s *Snapshot) visitSegment(position *snapshotPosition, remainingBytes *int,
 			return err
 		}
 		*remainingBytes -= resultOverheadBytes + len(iterator.Key()) + len(value)
-		isDead := isDroppedKey(s.state, iterator.Key())
+		isDead := isDroppedKey(s.state, iterator.Key()) || isExpiredChange(s.state, iterator.Key())
 		if current == rowSegment && !isDead {
 			// A second fetch of the value would invalidate the first.
 			var stored layout.Row

@@ -20,6 +20,7 @@ func (b *Batch) Split(split *wire.Split, appliedIndex uint64) *Shard {
 	b.state.Shard.HashRange.Last = split.Child.HashRange.First - 1
 	b.state.Shard.Splits = append(b.state.Shard.Splits, split.CloneVT())
 
+	b.halveChangeSizes()
 	state := b.state.CloneVT()
 	state.Shard, state.AppliedIndex, state.AppliedTerm = split.Child.CloneVT(), appliedIndex, split.LogTerm
 	state.PendingReconfiguration = nil

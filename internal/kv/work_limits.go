@@ -111,10 +111,16 @@ func (b *Batch) applyMeteredWrite(request *appliedRequest, operation *wire.Opera
 		return newCopyLimitRefusal(), nil
 	case b.meter.IsExceeded():
 		return b.newWorkLimitResult(), nil
-	case operation.Type == wire.OpRedisWrite:
+	case b.state.Feeds != nil:
+		b.startChange(request.namespace, operation)
+	}
+	if operation.Type == wire.OpRedisWrite {
 		result, err = b.applyBudgetedRedisWrite(request.namespace, operation)
-	default:
+	} else {
 		result, err = b.applyWrite(request.namespace.locatePartition(operation.PartitionKey), operation)
+	}
+	if b.change != nil && err == nil {
+		err = b.finishChange()
 	}
 	progress.EntryWorkBytes += int64(b.meter.SpentBytes)
 	progress.RequestWorkBytes += int64(b.meter.SpentBytes)

@@ -109,6 +109,7 @@ func (g *Gateway) start(config GatewayConfig) error {
 			return err
 		}
 		config.HTTP.Logger, config.HTTP.Fleet, config.HTTP.Limiter = g.logger, g.gateway, g.gateway.Limiter()
+		config.HTTP.Changes = g.gateway
 		config.HTTP.CheckAnonymous = g.credentials.CheckBrowserAccess
 		g.httpServer = httpapi.NewServer(g.gateway, config.HTTP)
 		g.startServing(g.httpServer.Serve, addTLS(transport.AddTimestamps(listener), g.credentials.NewServerTLS()))

@@ -119,6 +119,7 @@ func (s *Sidecar) startHTTP(config SidecarConfig) error {
 	if config.Passwords != nil {
 		options.AuthenticateToken = config.Passwords.AuthenticateToken
 	}
+	options.Changes = s.upstream
 	s.httpServer, s.httpAddress = httpapi.NewServer(s.upstream, options), address
 	s.startServing(s.httpServer.Serve, addTLS(transport.AddTimestamps(listener), s.credentials.NewServerTLS()))
 	return nil

@@ -52,6 +52,7 @@ var allowedMethods = map[Role]map[Role][]wire.Method{
 		},
 		RoleGateway: {
 			wire.Method_METHOD_EXECUTE,
+			wire.Method_METHOD_WAIT_FOR_CHANGE,
 			wire.Method_METHOD_WATCH_GATEWAYS,
 			wire.Method_METHOD_WATCH_CLUSTER_STATE,
 			wire.Method_METHOD_WATCH_LEADERSHIP,
@@ -81,7 +82,9 @@ var allowedMethods = map[Role]map[Role][]wire.Method{
 }
 
 // tokenMethods are what a tenant token may call on a gateway.
-var tokenMethods = []wire.Method{wire.Method_METHOD_EXECUTE, wire.Method_METHOD_PROBE, wire.Method_METHOD_WATCH_GATEWAYS}
+var tokenMethods = []wire.Method{
+	wire.Method_METHOD_EXECUTE, wire.Method_METHOD_PROBE, wire.Method_METHOD_WATCH_GATEWAYS, wire.Method_METHOD_READ_CHANGES,
+}
 
 // isServer reports whether the role's certificates can serve TLS.
 func (r Role) isServer() bool { return r == RoleStorage || r == RoleGateway || r == RoleSidecar }

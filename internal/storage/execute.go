@@ -167,10 +167,10 @@ func (e *execution) run() {
 		position := e.findShard(table, hash, index)
 		switch {
 		case position < 0:
-		case operation.Type == wire.OpListKeys && e.request.ReadQuery != nil:
+		case (operation.Type == wire.OpListKeys || operation.Type == wire.OpReadChanges) && e.request.ReadQuery != nil:
 			// A quorum read cannot serve it.
 			e.results[index] = table.ByHash[position].BuildNotLeader()
-		case operation.Type == wire.OpListKeys:
+		case operation.Type == wire.OpListKeys || operation.ReadsChangesOfRange():
 			e.listings.pendingIndexes = append(e.listings.pendingIndexes, index)
 		case operation.Type == wire.OpRedisWrite && kv.IsIntentOperation(operation):
 			if e.results[index] = e.node.checkIntentOperation(table.ByHash[position], operation); e.results[index] == nil {

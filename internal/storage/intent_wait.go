@@ -127,7 +127,7 @@ func (e *execution) waitForListedIntents(indexes []int) []int {
 	table := e.node.replicas.GetTable()
 	return slices.DeleteFunc(indexes, func(index int) bool {
 		position := table.FindByHash(e.request.Operations[index].RoutingHash(e.request.ShardKey))
-		if position < 0 {
+		if position < 0 || e.request.Operations[index].Type == wire.OpReadChanges {
 			return false
 		}
 		member := table.ByHash[position]

@@ -14,7 +14,8 @@ import (
 // listingMeanPageCount is about how many recent pages predict the duration of the next.
 const listingMeanPageCount = 8
 
-// A listingScheduler bounds the concurrent pages of key listings, each of which can load over 100 MB. Namespaces take turns.
+// A listingScheduler bounds the concurrent pages of key listings, each of which can load over 100 MB, and of a
+// namespace's changes. Namespaces take turns.
 type listingScheduler struct {
 	// The costs of slots are seconds.
 	slots *quota.Scheduler
@@ -82,7 +83,7 @@ func (e *execution) readListings() {
 		e.pacedFor += time.Since(queuedAt)
 		e.node.metrics.refusedCalls.Add(float64(len(indexes)))
 		for _, index := range indexes {
-			e.results[index] = wire.NewRefusal(wire.CodeOverloaded, overloadRetryAfter, "storage is overloaded: the queue of key listings is too long for the deadline")
+			e.results[index] = wire.NewRefusal(wire.CodeOverloaded, overloadRetryAfter, "storage is overloaded: the queue of key listings and reads of changes is too long for the deadline")
 		}
 	}
 }

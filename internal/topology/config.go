@@ -95,8 +95,8 @@ func ValidateLoadWindow(window time.Duration) error {
 }
 
 // ReviseConfig returns the revision that follows current and has the content of requested. It
-// ignores the IDs, the revision, the access policy, the drops and the restores in requested. If nothing differs it returns
-// current itself, so that a retry adds no revision. Its error is a *ConfigError.
+// ignores the IDs, the revision, the access policy, the drops, the restores and the feeds in requested. If nothing differs it
+// returns current itself, so that a retry adds no revision. Its error is a *ConfigError.
 func ReviseConfig(current, requested *wire.ClusterConfig) (*wire.ClusterConfig, error) {
 	if err := ValidateConfig(requested); err != nil {
 		return nil, err
@@ -129,6 +129,7 @@ func ReviseConfig(current, requested *wire.ClusterConfig) (*wire.ClusterConfig, 
 	}
 	revised.DroppedNamespaces = current.DroppedNamespaces
 	revised.Restores = current.Restores
+	revised.Feeds = current.Feeds
 	if err := checkReservedNames(revised); err != nil {
 		return nil, newConfigError([]string{"namespaces"}, "%v", err)
 	}

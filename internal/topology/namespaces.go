@@ -22,6 +22,10 @@ func ChangeNamespaces(current *wire.ClusterConfig, change *wire.NamespaceChange)
 		err = discardRestore(revised, action.DiscardRestoreId)
 	case *wire.NamespaceChange_DropNamespaceId:
 		err = dropNamespace(revised, action.DropNamespaceId)
+	case *wire.NamespaceChange_EnableFeedNamespaceId:
+		err = enableFeed(revised, action.EnableFeedNamespaceId)
+	case *wire.NamespaceChange_DisableFeedNamespaceId:
+		disableFeeds(revised, wire.NewNamespaceSet(action.DisableFeedNamespaceId))
 	default:
 		err = errors.New("the change of namespaces has no known action")
 	}
@@ -168,9 +172,28 @@ func dropNamespace(config *wire.ClusterConfig, id uint32) error {
 
 func dropIDs(config *wire.ClusterConfig, ids *wire.NamespaceSet) {
 	config.DroppedNamespaces = config.DroppedNamespaces.Union(ids).Union(ids.ToggleShardKeyBit())
+	disableFeeds(config, ids)
 	isDropped := func(namespace *wire.Namespace) bool { return ids.Contains(namespace.Id) }
 	config.Namespaces = slices.DeleteFunc(config.Namespaces, isDropped)
 	config.Restores = slices.DeleteFunc(config.Restores, func(restore *wire.NamespaceRestore) bool {
 		return slices.ContainsFunc(restore.ListNamespaces(), isDropped)
 	})
+}
+
+func enableFeed(config *wire.ClusterConfig, id uint32) error {
+	if config.FindNamespaceByID(id) == nil {
+		return fmt.Errorf("namespace_id=%d has been dropped", id)
+	}
+	if !config.Feeds.IsEnabled(id) {
+		ids := append(config.Feeds.GetNamespaceIds(), id)
+		slices.Sort(ids)
+		config.Feeds = &wire.FeedSettings{Revision: config.Revision + 1, NamespaceIds: ids}
+	}
+	return nil
+}
+
+func disableFeeds(config *wire.ClusterConfig, ids *wire.NamespaceSet) {
+	if enabled := config.Feeds.GetNamespaceIds(); slices.ContainsFunc(enabled, ids.Contains) {
+		config.Feeds = &wire.FeedSettings{Revision: config.Revision + 1, NamespaceIds: slices.DeleteFunc(enabled, ids.Contains)}
+	}
 }

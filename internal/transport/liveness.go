@@ -68,7 +68,8 @@ func (l *liveness) resetSilence(readCount uint64) {
 // isLongPoll reports whether the server may withhold its answer for long.
 func isLongPoll(method wire.Method) bool {
 	return method == wire.Method_METHOD_WATCH_GATEWAYS || method == wire.Method_METHOD_WATCH_CLUSTER_STATE ||
-		method == wire.Method_METHOD_WATCH_LEADERSHIP
+		method == wire.Method_METHOD_WATCH_LEADERSHIP || method == wire.Method_METHOD_READ_CHANGES ||
+		method == wire.Method_METHOD_WAIT_FOR_CHANGE
 }
 
 // IsSilent reports whether the connection in use has left a ping unanswered for so long that it is due for replacement.

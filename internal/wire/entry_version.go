@@ -37,6 +37,9 @@ func (x *Command) CheckDecodable() error {
 	if x.DroppedNamespaces != nil && !RuleNamespaceLifeCycle.IsActive(x.EntryVersion) {
 		return fmt.Errorf("command of entry_version=%d has dropped_namespaces", x.EntryVersion)
 	}
+	if (x.Feeds != nil || x.FirstKeptChangeHour != 0) && !RuleChangeFeed.IsActive(x.EntryVersion) {
+		return fmt.Errorf("command of entry_version=%d has feeds or first_kept_change_hour", x.EntryVersion)
+	}
 	if err := CheckEntryVersion(x.EntryVersion, MaxEntryVersion); err != nil || !RuleValidatedCommands.IsActive(x.EntryVersion) {
 		return err
 	}

@@ -69,5 +69,6 @@ const (
 	RuleHashHeader       Rule = EntryVersion5 // EXPIRE and PERSIST of a Redis hash write its header, and none of its fields.
 	RuleWatchRows        Rule = EntryVersion5 // A watch is a row, so no other watch displaces it, and a stamp counts a bounded number of rows.
 	RuleAppend           Rule = EntryVersion5 // OpAppend exists, and a put that creates such a sort key raises the counter of versions.
+	RuleChangeFeed       Rule = EntryVersion5 // A command can start a namespace's feed, and each of its writes then stores a change.
 	RuleShardKeys        Rule = EntryVersion5 // Request.shard_key and BackupRow.shard_key_hash decide the hashes of partitions.
 )

@@ -94,7 +94,7 @@ func (f *CommandFootprint) addOperation(encoded []byte) error {
 		}
 	}
 	switch hash := HashKey(partitionKey); operationType {
-	case OpGet, OpScan, OpRedisRead, OpListKeys, OpLookup, OpResolve:
+	case OpGet, OpScan, OpRedisRead, OpListKeys, OpReadChanges, OpLookup, OpResolve:
 	case OpPut, OpDelete, OpIncrement, OpSetTTL:
 		f.Hashes = append(f.Hashes, hashTouchedKey(hash, sortKey), hash+anyWriteOffset)
 	case OpDeleteRange, OpAtomicBatch, OpRedisWrite, OpAppend:

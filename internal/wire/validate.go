@@ -74,7 +74,7 @@ func ValidateStorageOperation(namespaceID uint32, operation *Operation) *Result 
 		return NewFailure(CodeInvalidArgument, "hash_range=%v is empty", hashRange)
 	case operation.Type == OpRestore && hashRange == nil:
 		return NewFailure(CodeInvalidArgument, "a restore step has no hash_range")
-	case operation.Type == OpRestore:
+	case operation.Type == OpRestore, operation.Type == OpReadChanges && hashRange != nil:
 		return nil
 	case len(operation.PartitionKey) == 0 && (namespaceID == MetadataNamespaceID && hashRange == nil || operation.Type == OpLookup):
 		return validateContent(operation)

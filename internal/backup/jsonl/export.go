@@ -25,11 +25,36 @@ func Export(ctx context.Context, cluster *backup.Cluster, namespace string, outp
 	if err != nil {
 		return err
 	}
+	return cluster.VisitRows(ctx, names, progress, startExport(names, output, progress))
+}
+
+// ExportWithCursor is Export for one namespace, and returns the cursor of the changes that follow the rows.
+func ExportWithCursor(
+	ctx context.Context, cluster *backup.Cluster, namespace string, output io.Writer, progress *backup.Progress,
+) (cursor string, err error) {
+	config, err := cluster.FetchConfig(ctx)
+	if err != nil {
+		return "", err
+	}
+	selected := config.FindNamespace(namespace)
+	if selected == nil {
+		return "", fmt.Errorf("namespace=%.128q: %w", namespace, ErrNamespaceNotFound)
+	}
+	newSink := startExport(map[uint32]string{selected.Id: selected.Name}, output, progress)
+	position, err := cluster.VisitRowsWithCursor(ctx, selected, progress, newSink)
+	if err != nil {
+		return "", err
+	}
+	return position.Encode(), nil
+}
+
+// startExport returns the constructor of the export's sinks.
+func startExport(names map[uint32]string, output io.Writer, progress *backup.Progress) func() backup.RowSink {
 	progress.StartPhase("export")
 	var outputMutex sync.Mutex
-	return cluster.VisitRows(ctx, names, progress, func() backup.RowSink {
+	return func() backup.RowSink {
 		return &lineSink{namespaceNames: names, output: output, outputMutex: &outputMutex, progress: progress}
-	})
+	}
 }
 
 // selectNamespaces returns the names by ID: only name, or all if that is empty.

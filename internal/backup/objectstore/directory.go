@@ -59,6 +59,11 @@ func CreateFile(filePath string, write func(*os.File) error) error {
 	return publishFile(filePath, write, renameExclusively)
 }
 
+// ReplaceFile is CreateFile for a file that may exist. A crash leaves either its previous content or the new one.
+func ReplaceFile(filePath string, write func(*os.File) error) error {
+	return publishFile(filePath, write, os.Rename)
+}
+
 func renameExclusively(oldPath, newPath string) error {
 	if os.Link(oldPath, newPath) == nil {
 		return os.Remove(oldPath)

@@ -32,6 +32,8 @@ const (
 )
 
 type electionState struct {
+	// trimAt is when the leader deletes its oldest changes if it is still short of space, or 0.
+	trimAt time.Duration
 	// leaderIncarnation is the process from which the leader was last heard, at leaderContactAt.
 	leaderIncarnation uint64
 	leaderContactAt   time.Duration

@@ -19,7 +19,7 @@ const reclamationTimeAdvanceInterval = 5 * time.Second
 // proposeMaintenance proposes a command without requests if the shard needs one. Every command advances
 // the time and the entry version, so a shard with writes in flight does not.
 func (r *Replica) proposeMaintenance(current *Leadership) {
-	if r.proposeDrop(current) {
+	if r.proposeDrop(current) || r.proposeFeedCommand(current) {
 		return
 	}
 	state := r.GetState()

@@ -12,7 +12,7 @@ func (u *usageTracker) noteShardKeyLocked(request *wire.Request, operation *wire
 	keyHash := wire.GetShardKeyHash(hash)
 	previousHash := u.hashes[(u.sampleCount+hashSampleCount-1)%hashSampleCount]
 	isKnown := u.repeatedKeyHash == keyHash && u.repeatedKey.GetNamespaceId() == request.NamespaceId
-	hasPartition := len(operation.PartitionKey) > 0 && operation.Type != wire.OpListKeys
+	hasPartition := len(operation.PartitionKey) > 0 && operation.Type != wire.OpListKeys && operation.Type != wire.OpReadChanges
 	if request.ShardKey != nil && hasPartition && !isKnown && keyHash == wire.GetShardKeyHash(previousHash) {
 		value := bytes.Clone(request.ShardKey.SelectValue(operation.PartitionKey))
 		u.repeatedKey = &wire.ShardKeyUsage{NamespaceId: request.NamespaceId, Value: value}
