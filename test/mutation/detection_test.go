@@ -32,7 +32,7 @@ var (
 
 // TestSubstitutionsMatch always runs, so that an edit of the product cannot disable a mutation.
 func TestSubstitutionsMatch(t *testing.T) {
-	for _, planted := range slices.Concat(mutations, quorumReadMutations) {
+	for _, planted := range slices.Concat(mutations, quorumReadMutations, feedMutations) {
 		t.Run(planted.name, func(t *testing.T) { applySubstitutions(t, planted.substitutions) })
 	}
 }
@@ -44,7 +44,7 @@ func TestSimulationDetectsMutations(t *testing.T) {
 	unmodifiedBinary := buildTests(t, "./internal/testing/sim", nil)
 	// A build uses few cores, so other mutations simulate meanwhile.
 	semaphore := make(chan struct{}, max(runtime.GOMAXPROCS(0)/8, 1))
-	for _, planted := range slices.Concat(mutations, quorumReadMutations) {
+	for _, planted := range slices.Concat(mutations, quorumReadMutations, feedMutations) {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()
 			semaphore <- struct{}{}
@@ -54,7 +54,7 @@ func TestSimulationDetectsMutations(t *testing.T) {
 				t.Fatalf("none of seed_count=%d seeds reported any of promises=%v", *seedCountFlag, planted.expectedPromises)
 			}
 			t.Logf("detected by seeds=%v", seeds)
-			if violation := findViolation(runSeed(t.Context(), t, unmodifiedBinary, seeds[0]), planted.expectedPromises); violation != "" {
+			if violation := findViolation(runSeed(t.Context(), t, unmodifiedBinary, seeds[0], planted.expectedPromises), planted.expectedPromises); violation != "" {
 				t.Errorf("seed=%d also fails without the mutation: %s", seeds[0], violation)
 			}
 		})
@@ -121,7 +121,7 @@ func findDetectingSeeds(t *testing.T, binary string, expectedPromises []history.
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeedFlag; seed < *firstSeedFlag+*seedCountFlag && ctx.Err() == nil; seed++ {
 		group.Go(func() error {
-			output := runSeed(ctx, t, binary, seed)
+			output := runSeed(ctx, t, binary, seed, expectedPromises)
 			violation := findViolation(output, expectedPromises)
 			if violation == "" {
 				if *allSeedsFlag && !bytes.HasSuffix(output, []byte("PASS\n")) {
@@ -146,8 +146,9 @@ func findDetectingSeeds(t *testing.T, binary string, expectedPromises []history.
 }
 
 // runSeed returns the output of one simulation, in its own process because a mutation may panic.
-func runSeed(ctx context.Context, t *testing.T, binary string, seed int) []byte {
-	command := exec.CommandContext(ctx, binary, "-test.run=^TestSimulation$", fmt.Sprint("-sim.first-seed=", seed), "-sim.child-output="+t.TempDir())
+func runSeed(ctx context.Context, t *testing.T, binary string, seed int, expectedPromises []history.Promise) []byte {
+	command := exec.CommandContext(ctx, binary, "-test.run=^TestSimulation$", fmt.Sprint("-sim.first-seed=", seed), "-sim.child-output="+t.TempDir(),
+		fmt.Sprint("-sim.feed=", slices.Contains(expectedPromises, history.PromiseChangeFeed)))
 	command.Env = append(os.Environ(), "GOGC=400", "GOMAXPROCS=1")
 	output, err := command.CombinedOutput()
 	if command.ProcessState == nil && ctx.Err() == nil {

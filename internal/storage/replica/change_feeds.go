@@ -14,7 +14,7 @@ const (
 	// maxChangeTableBytes is the size of a shard's changes above which it deletes its oldest hour.
 	maxChangeTableBytes = 8 << 30
 	// minTrimmedBytes is the size below which changes are not worth their consumers' new export.
-	minTrimmedBytes = 1 << 20
+	minTrimmedBytes = 64 << 10
 	// changeGracePeriod is how long a finished hour stays in any case, unless the disks are full.
 	changeGracePeriod = 10 * time.Minute
 	// trimInterval lets compactions free the space of one hour before the next one goes, and consumers finish on a full disk.

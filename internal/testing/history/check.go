@@ -32,6 +32,8 @@ const (
 	PromiseBatchOrder Promise = "batch_order"
 	// PromiseValidResponse is that a valid request gets only a response that is documented for it.
 	PromiseValidResponse Promise = "valid_response"
+	// PromiseChangeFeed means that an export and its changes equal the history. The simulation checks it, not Check.
+	PromiseChangeFeed Promise = "change_feed"
 	// PromiseUndecided marks a check that could not be completed.
 	PromiseUndecided Promise = "undecided"
 )

@@ -56,10 +56,19 @@ func RunSeed(t *testing.T, seed uint64, outputDirectory string) SeedResult {
 	return runDrawnSeed(t, drawSchedule(seed), outputDirectory)
 }
 
-// RunSeedWithShardKey is RunSeed with the history in a namespace that has a shard key.
-func RunSeedWithShardKey(t *testing.T, seed uint64, outputDirectory string) SeedResult {
+// A Variant changes the namespace of a seed's history.
+type Variant struct {
+	HasShardKey bool
+	// HasFeed adds a FeedAudit.
+	HasFeed bool
+}
+
+// RunVariantOfSeed is RunSeed for variant.
+func RunVariantOfSeed(t *testing.T, seed uint64, variant Variant, outputDirectory string) SeedResult {
 	drawn := drawSchedule(seed)
-	drawn.options.Namespace = &wire.Namespace{Name: "declared", ShardKey: &wire.ShardKey{Separator: "/", Field: 3}}
+	if drawn.hasFeed = variant.HasFeed; variant.HasShardKey {
+		drawn.options.Namespace = &wire.Namespace{Name: "declared", ShardKey: &wire.ShardKey{Separator: "/", Field: 3}}
+	}
 	return runDrawnSeed(t, drawn, outputDirectory)
 }
 
@@ -107,6 +116,13 @@ func runSchedule(t *testing.T, drawn *schedule, recorder *history.Recorder) Seed
 	stopClients := func() { cancel(); clients.Wait() }
 	defer faults.repairs.Wait()
 	defer stopClients()
+	var feedAudit *FeedAudit
+	if drawn.hasFeed {
+		feedAudit = cluster.NewFeedAudit()
+		// Only full disks and a clock that passes the retention delete changes.
+		feedAudit.AllowsCursorErrors = drawn.hasFault(diskFillKind.name) || drawn.hasFault("clock_step")
+		clients.Go(func() { feedAudit.Run(ctx) })
+	}
 	for index := range drawn.clientCount {
 		faults.clientHosts = append(faults.clientHosts, fmt.Sprintf("c%d", index))
 		// Every other client makes one attempt, because a retry would hide a wrong refusal.
@@ -141,6 +157,14 @@ func runSchedule(t *testing.T, drawn *schedule, recorder *history.Recorder) Seed
 	appendCount, err := appendAudit.Verify(settleContext, settler)
 	if err != nil {
 		t.Errorf("verify the appends: %v", err)
+	}
+	if feedAudit != nil {
+		// A write that was sent before its client stopped may still apply.
+		time.Sleep(wire.DefaultTimeout)
+		if result.Counts["audited_changes"], err = feedAudit.Verify(settleContext); err != nil {
+			t.Errorf("verify the feed: %v", err)
+		}
+		result.Counts["cursor_errors"] = feedAudit.CountEndedConsumers()
 	}
 	faults.checkResumption(drawn)
 	cluster.CompareChecksums()

@@ -31,6 +31,7 @@ type schedule struct {
 	readCounter ReadCounter
 	// lastingFault follows the other faults. Its kind is nil in most seeds.
 	lastingFault scheduledFault
+	hasFeed      bool
 }
 
 // scheduledFault draws its targets from its own seed when it starts, because they depend on the

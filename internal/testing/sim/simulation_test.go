@@ -34,6 +34,7 @@ var (
 	processesFlag = flag.Int("sim.processes", 0, "run each seed in its own process, this many at once; 0 runs them in this process")
 	outputFlag    = flag.String("sim.output", os.TempDir(), "the parent of the directories that failures keep")
 	shardKeyFlag  = flag.Bool("sim.shard-key", false, "record the history in a namespace with a shard key")
+	feedFlag      = flag.Bool("sim.feed", false, "audit the change feed of the history's namespace")
 	// childOutputFlag is set by the parent process, which owns the directory.
 	childOutputFlag = flag.String("sim.child-output", "", "internal: run one seed into this directory")
 )
@@ -98,8 +99,8 @@ func runCampaignSeed(t *testing.T, seed uint64, totals *campaignTotals) error {
 	}
 	totals.addResult(seed, result, err)
 	if err != nil {
-		t.Errorf("seed=%d failed: %v\nschedule, logs and history: %s\nrerun: make simulate FIRST_SEED=%d SEEDS=1 REPEAT=20 SHARD_KEY=%t",
-			seed, err, outputDirectory, seed, *shardKeyFlag)
+		t.Errorf("seed=%d failed: %v\nschedule, logs and history: %s\nrerun: make simulate FIRST_SEED=%d SEEDS=1 REPEAT=20 SHARD_KEY=%t FEED=%t",
+			seed, err, outputDirectory, seed, *shardKeyFlag, *feedFlag)
 		return nil
 	}
 	return os.RemoveAll(outputDirectory)
@@ -111,17 +112,14 @@ func runSeedWithWatchdog(t *testing.T, seed uint64, outputDirectory string) Seed
 		panic(fmt.Sprintf("seed=%d exceeded %v of real time; its logs are in %s", seed, seedWatchdogTimeout, outputDirectory))
 	})
 	defer watchdog.Stop()
-	if *shardKeyFlag {
-		return RunSeedWithShardKey(t, seed, outputDirectory)
-	}
-	return RunSeed(t, seed, outputDirectory)
+	return RunVariantOfSeed(t, seed, Variant{HasShardKey: *shardKeyFlag, HasFeed: *feedFlag}, outputDirectory)
 }
 
 // runSeedInChild keeps a panic from ending the campaign. One thread is cheapest; every fourth seed has
 // two, for races that need parallelism.
 func runSeedInChild(seed uint64, outputDirectory string) (result SeedResult, err error) {
 	command := exec.Command(os.Args[0], "-test.run=^TestSimulation$", fmt.Sprint("-sim.first-seed=", seed),
-		"-sim.child-output="+outputDirectory, fmt.Sprint("-sim.shard-key=", *shardKeyFlag))
+		"-sim.child-output="+outputDirectory, fmt.Sprint("-sim.shard-key=", *shardKeyFlag), fmt.Sprint("-sim.feed=", *feedFlag))
 	command.Env = append(os.Environ(), "GOGC=400", fmt.Sprint("GOMAXPROCS=", 1+seed%4/3))
 	output, err := command.CombinedOutput()
 	if err != nil {
@@ -192,5 +190,20 @@ func (c *campaignTotals) checkCoverage(t *testing.T) {
 func TestSeedDeterminesSchedule(t *testing.T) {
 	if first, second := drawSchedule(7).String(), drawSchedule(7).String(); first != second {
 		t.Fatalf("seed=7 gave two schedules:\n%s\n%s", first, second)
+	}
+}
+
+func TestSimulationWithFeed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("TestFeedEqualsHistoryThroughFailoversSplitsAndMoves runs the same audit")
+	}
+	for index, hasShardKey := range []bool{false, true} {
+		t.Run(fmt.Sprint("has_shard_key=", hasShardKey), func(t *testing.T) {
+			t.Parallel()
+			result := RunVariantOfSeed(t, uint64(1+index), Variant{HasShardKey: hasShardKey, HasFeed: true}, t.TempDir())
+			if count := result.Counts["audited_changes"]; count < 100 {
+				t.Errorf("audited_changes=%d, expected at least 100", count)
+			}
+		})
 	}
 }
