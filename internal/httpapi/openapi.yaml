@@ -398,6 +398,40 @@ paths:
         "429": {$ref: "#/components/responses/TooManyRequests"}
         "503": {$ref: "#/components/responses/ServiceUnavailable"}
         "504": {$ref: "#/components/responses/GatewayTimeout"}
+  /v1/changes/{namespace}:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+      - $ref: "#/components/parameters/timeout"
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/traceparent"
+      - $ref: "#/components/parameters/changeCursor"
+      - $ref: "#/components/parameters/changePartitionKey"
+      - $ref: "#/components/parameters/wait"
+      - $ref: "#/components/parameters/worker"
+    get:
+      operationId: readChanges
+      summary: Read the changes after a cursor, or get the current cursor
+      responses:
+        "200":
+          description: The next changes. The page may be empty although more follow.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ChangePage"}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "409": {$ref: "#/components/responses/FeedDisabled"}
+        "410": {$ref: "#/components/responses/CursorGone"}
+        "413": {$ref: "#/components/responses/ContentTooLarge"}
+        "429": {$ref: "#/components/responses/TooManyRequests"}
+        "503": {$ref: "#/components/responses/ServiceUnavailable"}
+        "504": {$ref: "#/components/responses/GatewayTimeout"}
+    head:
+      operationId: checkChanges
+      summary: Check that a cursor can continue
+      responses:
+        "200":
+          description: It can.
+        default: {description: The status that GET would return.}
   /v1/openapi.yaml:
     parameters:
       - $ref: "#/components/parameters/timeout"
@@ -561,6 +595,26 @@ components:
       in: header
       description: An earlier request of this action was served. Prefer Kvgate-Action.
       schema: {type: boolean}
+    changeCursor:
+      name: cursor
+      in: query
+      description: A `next_cursor`, or the content of a cursor file. Without it, the response has no changes and the current position.
+      schema: {type: string}
+    changePartitionKey:
+      name: partition_key
+      in: query
+      description: Selects one partition. It must be that of the cursor, if the cursor has one.
+      schema: {type: string}
+    wait:
+      name: wait
+      in: query
+      description: How long to wait for a change. The server waits 10 s at most.
+      schema: {$ref: "#/components/schemas/Duration"}
+    worker:
+      name: worker
+      in: query
+      description: Selects one share of the partitions, such as 3/16.
+      schema: {type: string, pattern: "^[0-9]+/[0-9]+$"}
     traceparent:
       name: traceparent
       in: header
@@ -641,6 +695,20 @@ components:
           schema:
             allOf: [{$ref: "#/components/schemas/Problem"}]
             properties: {code: {type: string, enum: [request_id_expired, result_expired]}}
+    FeedDisabled:
+      description: The namespace has no change feed.
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}]
+            properties: {code: {type: string, enum: [feed_disabled]}}
+    CursorGone:
+      description: The cursor cannot continue without a gap. Start again from an export or a scan.
+      content:
+        application/problem+json:
+          schema:
+            allOf: [{$ref: "#/components/schemas/Problem"}]
+            properties: {code: {type: string, enum: [cursor_expired, cursor_invalid]}}
     PreconditionFailed:
       description: The condition does not hold. The request was not applied.
       headers: {Kvgate-Action: {$ref: "#/components/headers/Action"}}
@@ -731,6 +799,9 @@ components:
             - integer_overflow
             - request_id_expired
             - result_expired
+            - cursor_expired
+            - cursor_invalid
+            - feed_disabled
             - condition_failed
             - too_large
             - request_id_conflict
@@ -754,6 +825,40 @@ components:
         value: {$ref: "#/components/schemas/Bytes"}
         version: {$ref: "#/components/schemas/Version"}
         expires_at_ms: {$ref: "#/components/schemas/ExpiryTime"}
+    ChangePage:
+      type: object
+      required: [changes, next_cursor, caught_up]
+      additionalProperties: false
+      properties:
+        changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+        next_cursor: {type: string, minLength: 1}
+        caught_up: {type: boolean, description: The pages so far have every write that was acknowledged before the request.}
+        resolved_time_ms: {type: integer, description: "With `caught_up`, they have every write that was acknowledged before this time."}
+    Change:
+      description: The effect of one write. It has either `partition_key` or `partition_key_base64`.
+      type: object
+      required: [version, commit_time_ms, mutations]
+      additionalProperties: false
+      properties:
+        partition_key: {type: string}
+        partition_key_base64: {$ref: "#/components/schemas/Bytes"}
+        version: {$ref: "#/components/schemas/Version"}
+        commit_time_ms: {type: integer}
+        continued: {type: boolean, description: "The write exceeds 4 MiB, and the partition's next change has more of it."}
+        mutations: {type: array, items: {$ref: "#/components/schemas/Mutation"}}
+    Mutation:
+      description: It has either `sort_key` or `sort_key_base64`.
+      type: object
+      required: [op]
+      additionalProperties: false
+      properties:
+        op: {type: string, enum: [put, delete, delete_prefix, expire_hash, list_changed]}
+        sort_key: {type: string}
+        sort_key_base64: {$ref: "#/components/schemas/Bytes"}
+        value: {$ref: "#/components/schemas/Bytes"}
+        version: {$ref: "#/components/schemas/Version"}
+        expires_at_ms: {$ref: "#/components/schemas/ExpiryTime"}
+        purge: {type: boolean}
     AppendedRow:
       description: It has either `sort_key` or `sort_key_base64`.
       type: object

@@ -150,12 +150,15 @@ func TestChangesDependOnlyOnLog(t *testing.T) {
 					requireNoError(t, err)
 					pair.log, pair.expected = append(pair.log, command), append(pair.expected, results)
 				}
-				pair.catchUp()
+				// The subject may have crashed after it had caught up.
+				if pair.catchUp(); pair.subject.shard.State().AppliedIndex < uint64(len(pair.log)) {
+					continue
+				}
 				pair.subject.timeMs = g.timeMs
 				positions := pair.reference.getChangePositions()
 				positions[0].Version = max(pair.reference.shard.State().Feeds.ExpiredVersion, 1)
 				actual, expected := pair.subject.readAllChanges(positions), pair.reference.readAllChanges(positions)
-				if pair.subject.shard.State().AppliedIndex == uint64(len(pair.log)) && !slices.EqualFunc(actual, expected, (*wire.Change).EqualVT) {
+				if !slices.EqualFunc(actual, expected, (*wire.Change).EqualVT) {
 					t.Fatalf("round=%d: change_count=%d, expected the same %d changes", round, len(actual), len(expected))
 				}
 			}

@@ -121,6 +121,7 @@ var apiCalls = []apiCall{
 	{"GET", "/v1/kv/default/p?limit=1&reverse=true&prefix=", ""},
 	{"GET", "/v1/requests/default/atomic?partition_key=q", ""},
 	{"POST", "/v1/requests/default/fenced/resolve?partition_key=p", ""},
+	{"GET", "/v1/changes/default?worker=1/2&wait=1s", ""},
 	{"DELETE", "/v1/kv/default/p/other?", ""},
 	{"DELETE", "/v1/kv/default/p?prefix=other", ""},
 }
@@ -170,12 +171,17 @@ func (failingExecutor) Execute(_ context.Context, request *wire.Request) *wire.R
 	return &wire.Response{Failure: wire.NewFailure(wire.Code(wire.Code_value[request.Tenant]), "injected")}
 }
 
+func (e failingExecutor) ReadChanges(ctx context.Context, request *wire.ReadChangesRequest, _ <-chan struct{}) *wire.ReadChangesResponse {
+	return &wire.ReadChangesResponse{Failure: e.Execute(ctx, request.Header).Failure}
+}
+
 // checkFailures covers the responses that depend on the state of a cluster, with the gateway's HTTP
 // server in front of an executor that produces them.
 func (c *apiChecker) checkFailures() {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(c.t, err)
-	server, base := httpapi.NewServer(failingExecutor{}, httpapi.Options{TransferTimeout: time.Second}), "http://"+listener.Addr().String()
+	options := httpapi.Options{TransferTimeout: time.Second, Changes: failingExecutor{}}
+	server, base := httpapi.NewServer(failingExecutor{}, options), "http://"+listener.Addr().String()
 	go func() { _ = server.Serve(listener) }()
 	defer server.Close()
 	statuses := map[wire.Code]int{wire.CodeUnauthenticated: 401, wire.CodePermissionDenied: 403, wire.CodeOverloaded: 429,
@@ -194,6 +200,9 @@ func (c *apiChecker) checkFailures() {
 			c.checkExchange(408, request)
 			_ = writer.Close()
 		}
+	}
+	for code, status := range map[wire.Code]int{wire.CodeFeedDisabled: 409, wire.CodeCursorExpired: 410, wire.CodeCursorInvalid: 410} {
+		c.checkExchange(status, newAPIRequest(c.t, "GET", base+"/v1/changes/default", "", "Kvgate-Tenant", code.String()))
 	}
 	// A code that is added to the protocol must be added to the description.
 	for value, name := range wire.Code_name {
@@ -252,7 +261,11 @@ func TestOpenAPIDescriptionMatchesTheServer(t *testing.T) {
 	requireNoError(t, err)
 
 	c.checkRoutes(base)
+	(&transferCluster{Cluster: cluster, t: t, ctx: ctx}).runCommand("", "namespace", "enable-feed", "default")
+	cursor, err := dialCluster(ctx, t, cluster).GetChangeCursor(ctx, "")
+	requireNoError(t, err)
 	c.checkGateway(base)
+	c.checkExchange(200, newAPIRequest(t, "GET", base+"/v1/changes/default?cursor="+string(cursor), ""))
 	c.checkFailures()
 	var described []string
 	for _, item := range c.description.Paths.Map() {
