@@ -1924,6 +1924,8 @@ type NodeReport struct {
 	DrainedGatewayAddresses []string `protobuf:"bytes,70,rep,name=drained_gateway_addresses,json=drainedGatewayAddresses,proto3" json:"drained_gateway_addresses,omitempty"`
 	// The file system error of a recent incoming snapshot, unless a later one was installed.
 	SnapshotError string `protobuf:"bytes,80,opt,name=snapshot_error,json=snapshotError,proto3" json:"snapshot_error,omitempty"`
+	// The shards whose move to this node has recently ended with ReplicaReport.snapshot_lacks_space.
+	RefusedShardIds []uint64 `protobuf:"varint,381,rep,packed,name=refused_shard_ids,json=refusedShardIds,proto3" json:"refused_shard_ids,omitempty"`
 	// The disk has no room for log entries, or takes no new file.
 	DiskExhausted bool `protobuf:"varint,81,opt,name=disk_exhausted,json=diskExhausted,proto3" json:"disk_exhausted,omitempty"`
 	// The wall clock, in Unix milliseconds. An earlier release leaves it 0.
@@ -2077,6 +2079,13 @@ func (x *NodeReport) GetSnapshotError() string {
 		return x.SnapshotError
 	}
 	return ""
+}
+
+func (x *NodeReport) GetRefusedShardIds() []uint64 {
+	if x != nil {
+		return x.RefusedShardIds
+	}
+	return nil
 }
 
 func (x *NodeReport) GetDiskExhausted() bool {
@@ -2248,9 +2257,11 @@ type ReplicaReport struct {
 	// Leader: the followers that need a snapshot.
 	Snapshots []*SnapshotProgress `protobuf:"bytes,80,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	// The applied entry version. An earlier release leaves it at 0.
-	EntryVersion  uint32 `protobuf:"varint,220,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EntryVersion uint32 `protobuf:"varint,220,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
+	// The replica is the target of a move, and its node has just refused its snapshot for lack of space.
+	SnapshotLacksSpace bool `protobuf:"varint,380,opt,name=snapshot_lacks_space,json=snapshotLacksSpace,proto3" json:"snapshot_lacks_space,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -2442,6 +2453,13 @@ func (x *ReplicaReport) GetEntryVersion() uint32 {
 		return x.EntryVersion
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetSnapshotLacksSpace() bool {
+	if x != nil {
+		return x.SnapshotLacksSpace
+	}
+	return false
 }
 
 // SnapshotProgress covers a leader's attempts to send a snapshot to one follower.
@@ -4580,7 +4598,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\atime_ms\x18( \x01(\x04R\x06timeMs\x12,\n" +
 	"\x12suspected_node_ids\x18< \x03(\x06R\x10suspectedNodeIds\"G\n" +
 	"\x11NodeReportRequest\x122\n" +
-	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\xe1\x06\n" +
+	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\x8e\a\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12 \n" +
@@ -4600,7 +4618,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x11max_entry_version\x18( \x01(\rR\x0fmaxEntryVersion\x126\n" +
 	"\tcondition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\x12:\n" +
 	"\x19drained_gateway_addresses\x18F \x03(\tR\x17drainedGatewayAddresses\x12%\n" +
-	"\x0esnapshot_error\x18P \x01(\tR\rsnapshotError\x12%\n" +
+	"\x0esnapshot_error\x18P \x01(\tR\rsnapshotError\x12+\n" +
+	"\x11refused_shard_ids\x18\xfd\x02 \x03(\x04R\x0frefusedShardIds\x12%\n" +
 	"\x0edisk_exhausted\x18Q \x01(\bR\rdiskExhausted\x12\x17\n" +
 	"\atime_ms\x18R \x01(\x03R\x06timeMs\x12,\n" +
 	"\x12disk_reserve_bytes\x18S \x01(\x04R\x10diskReserveBytes\x120\n" +
@@ -4614,7 +4633,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0enever_answered\x18\x04 \x01(\bR\rneverAnswered\x12\"\n" +
 	"\rcrash_loop_ms\x18\x05 \x01(\x04R\vcrashLoopMs\x12*\n" +
 	"\x11clock_conflict_ms\x18\x06 \x01(\x12R\x0fclockConflictMs\x12G\n" +
-	"\x12reported_condition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\x11reportedCondition\"\xa1\a\n" +
+	"\x12reported_condition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\x11reportedCondition\"\xd4\a\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1d\n" +
 	"\n" +
@@ -4642,7 +4661,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x05usage\x18\x19 \x01(\v2\x15.kvgate.v1.ShardUsageR\x05usage\x12A\n" +
 	"\x0frefusal_reasons\x182 \x03(\x0e2\x18.kvgate.v1.RefusalReasonR\x0erefusalReasons\x129\n" +
 	"\tsnapshots\x18P \x03(\v2\x1b.kvgate.v1.SnapshotProgressR\tsnapshots\x12$\n" +
-	"\rentry_version\x18\xdc\x01 \x01(\rR\fentryVersion\"\xe7\x01\n" +
+	"\rentry_version\x18\xdc\x01 \x01(\rR\fentryVersion\x121\n" +
+	"\x14snapshot_lacks_space\x18\xfc\x02 \x01(\bR\x12snapshotLacksSpace\"\xe7\x01\n" +
 	"\x10SnapshotProgress\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12$\n" +
