@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/balancer"
-	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -78,7 +77,7 @@ func (c *Client) executeChangeRead(ctx context.Context, request *wire.ReadChange
 		if errors.Is(err, context.DeadlineExceeded) || failure.Code == wire.CodeDeadlineExceeded {
 			timeout = min(2*timeout, wire.MaxTimeout)
 		}
-		contexttime.Sleep(ctx, addJitter(pause))
+		sleepWithJitter(ctx, pause)
 	}
 	return &wire.ReadChangesResponse{Failure: failure}, ctx.Err()
 }

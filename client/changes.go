@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -131,7 +130,7 @@ func (c *Client) FollowChanges(ctx context.Context, cursor ChangeCursor, options
 				yield(ChangePage{}, err)
 				return
 			default:
-				contexttime.Sleep(ctx, addJitter(max(failure.RetryAfter, maxFailoverBackoff)))
+				sleepWithJitter(ctx, max(failure.RetryAfter, maxFailoverBackoff))
 			}
 		}
 	}

@@ -23,7 +23,9 @@ type RowSink interface {
 // partition are from one snapshot, which is at least as recent as the call. names has the namespaces that the sinks
 // need, by ID; they can also get rows of others. It fails if one of names is dropped meanwhile.
 func (c *Cluster) VisitRows(ctx context.Context, names map[uint32]string, progress *Progress, newSink func() RowSink) error {
-	return c.visitSnapshots(ctx, names, func(ctx context.Context, source *snapshot) error { return source.copyRows(ctx, newSink(), progress) })
+	return c.visitSnapshots(ctx, names, func(ctx context.Context, source *snapshot) error {
+		return source.copyRows(ctx, newSink(), progress)
+	})
 }
 
 // visitSnapshots calls copyRows for each of the snapshots that tile the rows of names.

@@ -24,7 +24,8 @@ import (
 func newFeedCommand(name, summary, description string, isEnabled bool) *cobra.Command {
 	flags := transferFlags{parallelism: backup.DefaultParallelism, isQuiet: true}
 	command := &cobra.Command{
-		Use: name + " NAME", Short: summary, Long: description, Example: "  kvgate namespace " + name + " chat", Args: expectArguments(1, 1),
+		Use: name + " NAME", Short: summary, Long: description,
+		Example: "  kvgate namespace " + name + " chat", Args: expectArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return flags.runStorageTransfer(command, func(ctx context.Context, cluster *backup.Cluster, _ *transport.Pool) error {
 				switch err := cluster.SetFeed(ctx, arguments[0], isEnabled); {
@@ -87,11 +88,13 @@ func newChangesCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return flags.run(command) },
 	}
 	flags.registerWithNamespace(command)
-	command.Flags().StringVar(&flags.cursorPath, "cursor-file", "", "continue at the cursor in this `file`, which also names the namespace")
+	command.Flags().StringVar(&flags.cursorPath, "cursor-file", "",
+		"continue at the cursor in this `file`, which also names the namespace")
 	command.Flags().BoolVar(&flags.startsNow, "from-now", false, "create the cursor file at the current position, unless it exists")
 	command.Flags().BoolVarP(&flags.follows, "follow", "f", false, "wait for further changes until SIGINT or SIGTERM")
 	command.Flags().StringVar(&flags.partition, "partition", "", "print only the changes of this partition key")
-	command.Flags().Var(&flags.worker, "worker", "print one share of the partitions, such as 3/16; each worker needs its own copy of the cursor file")
+	command.Flags().Var(&flags.worker, "worker",
+		"print one share of the partitions, such as 3/16; each worker needs its own copy of the cursor file")
 	return command
 }
 
@@ -155,7 +158,8 @@ func (f *changesFlags) loadCursor(hasNamespace bool) (client.ChangeCursor, error
 	case errors.Is(err, fs.ErrNotExist) && f.startsNow:
 		return "", nil
 	case errors.Is(err, fs.ErrNotExist):
-		return "", newUsageError("--cursor-file=%q does not exist; create it with 'kvgate export --cursor-file', or add --from-now", f.cursorPath)
+		return "", newUsageError("--cursor-file=%q does not exist; create it with 'kvgate export --cursor-file', or add --from-now",
+			f.cursorPath)
 	case err != nil:
 		return "", newUsageError("--cursor-file: %w", err)
 	}
@@ -180,7 +184,9 @@ func readLimitedFile(path string, limitBytes int64) ([]byte, error) {
 }
 
 // selectStart returns the worker's share of cursor, or of the current position if that is empty, and saves it.
-func (f *changesFlags) selectStart(ctx context.Context, store *client.Client, cursor client.ChangeCursor) (_ client.ChangeCursor, err error) {
+func (f *changesFlags) selectStart(
+	ctx context.Context, store *client.Client, cursor client.ChangeCursor,
+) (_ client.ChangeCursor, err error) {
 	isNew := cursor == ""
 	if isNew {
 		ctx, cancel := context.WithTimeout(ctx, f.timeout)

@@ -54,7 +54,8 @@ func newExportCommand() *cobra.Command {
 	flags.registerSkipAbandonedShards(command)
 	command.Flags().StringVarP(&flags.namespace, "namespace", "n", "", "export only this namespace (or KVGATE_NAMESPACE; default all)")
 	command.Flags().StringVar(&savedReplicaDirectory, "saved-replica", "", "export this saved-shard-* directory of a storage node instead of the cluster")
-	command.Flags().StringVar(&cursorPath, "cursor-file", "", "also create this `file`, with the cursor of the changes that follow the rows")
+	command.Flags().StringVar(&cursorPath, "cursor-file", "",
+		"also create this `file`, with the cursor of the changes that follow the rows")
 	return command
 }
 

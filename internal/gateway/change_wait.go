@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// maxChangeWaiters bounds the reads that wait for a change, each of which has a goroutine. maxWaiterBytes covers that and a partition's cursor.
+	// maxChangeWaiters bounds the reads that wait for a change, each of which has a goroutine. maxWaiterBytes covers that and a
+	// partition's cursor.
 	maxChangeWaiters, maxWaiterBytes = 8192, 12 << 10
 	waiterRetryAfter                 = time.Second
 	// A cursor of many partitions is read at this interval, so that each read finds many changes. It backs off while there are none.
@@ -62,7 +63,8 @@ func (r *changeRead) waitForChange(ctx context.Context, waitEnd time.Time, round
 	g := r.gateway
 	if !g.changeWaiters.TryAdd(r.tenant, maxChangeWaiters) {
 		g.countRefusals(r.request.Header.Tenant, causeChangeWaiters, 1)
-		return false, wire.NewRefusal(wire.CodeOverloaded, addJitter(waiterRetryAfter), "the tenant has its share of the waits for changes")
+		return false, wire.NewRefusal(wire.CodeOverloaded, addJitter(waiterRetryAfter),
+			"the tenant has its share of the waits for changes")
 	}
 	defer g.changeWaiters.Remove(r.tenant)
 	r.requestCharge.Add(-min(r.chargedBytes, maxWaiterBytes))
@@ -104,12 +106,14 @@ func (r *changeRead) waitAtLeader(ctx context.Context, waitEnd time.Time) (mayCo
 		select {
 		case <-answered:
 			if response.Code == wire.CodeOverloaded {
-				return false, wire.NewRefusal(wire.CodeOverloaded, addJitter(waiterRetryAfter), "the storage node has its limit of waits for changes")
+				return false, wire.NewRefusal(wire.CodeOverloaded, addJitter(waiterRetryAfter),
+					"the storage node has its limit of waits for changes")
 			}
 			return true, nil
 		default:
 		}
-		if rerouted = g.changeWaiters.watchRoutes(); *g.view.Load().table.FindRoute(position.First) != route || !time.Now().Before(waitEnd) {
+		if rerouted = g.changeWaiters.watchRoutes(); *g.view.Load().table.FindRoute(position.First) != route ||
+			!time.Now().Before(waitEnd) {
 			return true, nil
 		}
 	}

@@ -78,7 +78,9 @@ func (g *Gateway) handleReadChanges(call *transport.Call) {
 
 // ReadChanges serves request for a caller in this process, who accounts for the memory of the response. The end of
 // interrupted ends its wait early.
-func (g *Gateway) ReadChanges(ctx context.Context, request *wire.ReadChangesRequest, interrupted <-chan struct{}) *wire.ReadChangesResponse {
+func (g *Gateway) ReadChanges(
+	ctx context.Context, request *wire.ReadChangesRequest, interrupted <-chan struct{},
+) *wire.ReadChangesResponse {
 	results := &quota.Charge{Pool: g.limiter.Responses, Tenant: &g.limiter.GetTenant(request.Header.Tenant).Responses}
 	defer results.Release()
 	read, refusal := g.newChangeRead(request, results, interrupted)
@@ -173,14 +175,17 @@ func (r *changeRead) resolveCursor(ctx context.Context) *wire.Result {
 	case cursor.Namespace != header.Namespace:
 		return wire.NewFailure(wire.CodeInvalidArgument, "the cursor belongs to namespace=%q, not %q", cursor.Namespace, header.Namespace)
 	case cursor.ClusterID != members.clusterID:
-		return wire.NewFailure(wire.CodeCursorInvalid, "the cursor belongs to cluster_id=%016x, not %016x; start again from an export or a scan",
+		return wire.NewFailure(wire.CodeCursorInvalid,
+			"the cursor belongs to cluster_id=%016x, not %016x; start again from an export or a scan",
 			cursor.ClusterID, members.clusterID)
 	case cursor.NamespaceID != namespace.Id && !members.settings.config.DroppedNamespaces.Contains(cursor.NamespaceID) &&
 		(!r.gateway.ConfirmConfig() || r.gateway.view.Load().settings.revision != members.settings.revision):
-		return wire.NewRefusal(wire.CodeUnavailable, unavailableRetryAfter, "the cursor's namespace is later than the gateway's configuration")
+		return wire.NewRefusal(wire.CodeUnavailable, unavailableRetryAfter,
+			"the cursor's namespace is later than the gateway's configuration")
 	case cursor.NamespaceID != namespace.Id:
 		return wire.NewFailure(wire.CodeCursorInvalid,
-			"the cursor belongs to an earlier namespace=%q, which was dropped or replaced by a restore; start again from an export or a scan",
+			"the cursor belongs to an earlier namespace=%q, which was dropped or replaced by a restore; "+
+				"start again from an export or a scan",
 			cursor.Namespace)
 	}
 	return r.selectPartition(namespace.ShardKey)

@@ -93,7 +93,9 @@ func newMetrics(g *Gateway) *metrics {
 	addGauge("queue_delay_seconds", "Recent wait of a request before the gateway began to work on it.", func() float64 {
 		return g.admission.GetDelay(time.Now(), admission.Queue).Seconds()
 	})
-	addGauge("change_waiters", "Reads of the change feed that wait for a change.", func() float64 { return float64(g.changeWaiters.GetCount()) })
+	addGauge("change_waiters", "Reads of the change feed that wait for a change.", func() float64 {
+		return float64(g.changeWaiters.GetCount())
+	})
 	addGauge("config_revision", "Revision of the configuration in use.", func() float64 { return float64(g.view.Load().settings.revision) })
 	addGauge("concurrency_ratio", "Recent concurrency over the fleet's mean; 0 if that is unknown.", func() float64 { return g.ConcurrencyRatio(time.Now()) })
 	addGauge("request_buffer_bytes", "Memory held by requests.", func() float64 { return float64(g.limiter.Requests.Used()) })

@@ -69,7 +69,8 @@ func (g *Gateway) handleExecute(call *transport.Call) {
 
 func (g *Gateway) executeOnce(ctx context.Context, request *wire.Request, receivedAt, deadline time.Time, results *quota.Charge) *wire.Response {
 	sizeBytes := request.SizeVT()
-	held := resources{tenant: g.limiter.GetTenant(request.Tenant), isRequestCharged: sizeBytes > quota.MaxSmallBytes, resultCharge: results}
+	held := resources{tenant: g.limiter.GetTenant(request.Tenant), isRequestCharged: sizeBytes > quota.MaxSmallBytes,
+		resultCharge: results}
 	return g.executeWithResources(ctx, request, receivedAt, deadline, sizeBytes, held)
 }
 

@@ -70,11 +70,13 @@ func (e *exchange) serveChanges() *problem {
 
 func (e *exchange) parseChangeRequest() (*wire.ReadChangesRequest, *problem) {
 	values := &e.query.values
-	request := &wire.ReadChangesRequest{Header: &e.call, Cursor: values[parameterCursor], PartitionKey: []byte(values[parameterPartitionKey])}
+	request := &wire.ReadChangesRequest{Header: &e.call, Cursor: values[parameterCursor],
+		PartitionKey: []byte(values[parameterPartitionKey])}
 	if text := values[parameterWait]; text != "" {
 		wait, err := time.ParseDuration(text)
 		if err != nil || wait < 0 || wait > wire.MaxTimeout {
-			return nil, newInvalidArgument("wait=%.100q, expected a duration with a unit from 0s to %.0fs, such as 10s", text, wire.MaxTimeout.Seconds())
+			return nil, newInvalidArgument("wait=%.100q, expected a duration with a unit from 0s to %.0fs, such as 10s", text,
+				wire.MaxTimeout.Seconds())
 		}
 		request.SetWait(wait)
 	}
@@ -138,7 +140,8 @@ func (e *exchange) readChanges(request *wire.ReadChangesRequest) (*wire.ReadChan
 	case response.Failure != nil:
 		return nil, newResultProblem(response.Failure, nil)
 	case isWaitRefused && len(response.Changes) == 0 && response.IsCaughtUp:
-		refusal := newProblem(http.StatusTooManyRequests, wire.CodeOverloaded.Name(), "the tenant has its share of the connections that wait for changes")
+		refusal := newProblem(http.StatusTooManyRequests, wire.CodeOverloaded.Name(),
+			"the tenant has its share of the connections that wait for changes")
 		refusal.RetryAfterMs = waitRetryAfter.Milliseconds()
 		return nil, refusal
 	}

@@ -159,7 +159,8 @@ func (e *exchange) parsePath(path string) (*resource, *problem) {
 	}
 	return nil, newProblem(http.StatusNotFound, wire.CodeNotFound.Name(), "path=%.100q is not an endpoint, expected one of "+
 		"/v1/kv/{namespace}/{partition_key}/{sort_key}, /v1/kv/{namespace}/{partition_key}, /v1/batch, "+
-		"/v1/requests/{namespace}/{request_id}, /v1/requests/{namespace}/{request_id}/resolve, /v1/changes/{namespace}, %s", path, descriptionPath)
+		"/v1/requests/{namespace}/{request_id}, /v1/requests/{namespace}/{request_id}/resolve, /v1/changes/{namespace}, %s", path,
+		descriptionPath)
 }
 
 // unescapeSegment cannot fail: net/http has already rejected a path with a malformed escape.

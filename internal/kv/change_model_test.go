@@ -75,7 +75,9 @@ func (g *logGenerator) drawFeedCommand(f *fixture) *wire.Command {
 	for {
 		command := g.drawCommand(f)
 		if !slices.ContainsFunc(command.Requests, func(request *wire.Request) bool {
-			return slices.ContainsFunc(request.Operations, func(operation *wire.Operation) bool { return operation.Type == wire.OpRestore })
+			return slices.ContainsFunc(request.Operations, func(operation *wire.Operation) bool {
+				return operation.Type == wire.OpRestore
+			})
 		}) {
 			return command
 		}
@@ -131,7 +133,8 @@ func TestChangesDependOnlyOnLog(t *testing.T) {
 			t.Parallel()
 			g := &logGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 4)), entryVersion: wire.MaxEntryVersion, timeMs: startTimeMs}
 			pair := &replicaPair{
-				logGenerator: &logGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 5))}, t: t, reference: newFixture(t), subject: newFixture(t),
+				logGenerator: &logGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 5))}, t: t, reference: newFixture(t),
+				subject: newFixture(t),
 			}
 			for round := range roundCount {
 				for index := range 1 + g.IntN(8) {
@@ -168,14 +171,16 @@ func TestChangesDependOnlyOnLog(t *testing.T) {
 
 func FuzzDecodeChangeRecord(f *testing.F) {
 	key := append(appendChangeKey(nil, 500_000, 1, testNamespaceID, 7), make([]byte, 8)...)
-	change := &wire.Change{PartitionKey: []byte("p"), Version: 7, Mutations: []*wire.Mutation{{Type: wire.MutationPut, Value: []byte("v")}}}
+	change := &wire.Change{PartitionKey: []byte("p"), Version: 7, Mutations: []*wire.Mutation{{Type: wire.MutationPut,
+		Value: []byte("v")}}}
 	encoded, err := appendChangeRecord(nil, key, change, &wire.ChangeDetails{LaterClockMs: 1})
 	requireNoError(f, err)
 	f.Add(key, encoded, false)
 	f.Add(key[:5], encoded[:3], true)
 	f.Fuzz(func(t *testing.T, key, encoded []byte, fixesChecksum bool) {
 		if fixesChecksum && len(encoded) >= changeHeaderBytes {
-			encoded = append(binary.BigEndian.AppendUint32(nil, layout.ComputeChecksum(key, encoded[crc32.Size:])), encoded[crc32.Size:]...)
+			encoded = append(binary.BigEndian.AppendUint32(nil, layout.ComputeChecksum(key, encoded[crc32.Size:])),
+				encoded[crc32.Size:]...)
 		}
 		stored, err := decodeChangeRecord(key, encoded)
 		if err != nil {

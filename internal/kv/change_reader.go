@@ -52,7 +52,8 @@ func decodeChangeQuery(call *ReadCall) *wire.ChangeQuery {
 		return nil
 	}
 	var err error
-	if query.Positions, err = wire.SortPositions(query.Positions); err != nil || len(query.Positions) == 0 || query.Positions[0].First != call.Hash {
+	if query.Positions, err = wire.SortPositions(query.Positions); err != nil || len(query.Positions) == 0 ||
+		query.Positions[0].First != call.Hash {
 		return nil
 	}
 	return query
@@ -80,7 +81,8 @@ func (v *view) executeChangeRead(namespaceID uint32, step readStep, budget *resp
 	call, state := step.call, step.state
 	query := decodeChangeQuery(call)
 	if query == nil || step.batch != nil {
-		setResult(call.Result, wire.NewFailure(wire.CodeInvalidArgument, "the query of changes is malformed, or shares its request with a write"))
+		setResult(call.Result, wire.NewFailure(wire.CodeInvalidArgument,
+			"the query of changes is malformed, or shares its request with a write"))
 		return nil
 	}
 	lastHash := state.Shard.HashRange.Last

@@ -225,6 +225,7 @@ func (c *changeRecorder) appendRequest(request *recordedRequest) {
 	keyed.IdKind = uint32(request.id.Kind)
 	keyed.MaxIdTimeMs = request.id.TimeMs
 	keyed.Name = request.name[:]
+	keyed.ExpiryHour = stored.expiryHour
 	if !stored.isFence {
 		entry.OperationType = stored.operationType
 		entry.Result = stored.result

@@ -72,7 +72,8 @@ func TestChangeHasTheRequestRecordOfABackup(t *testing.T) {
 			return bytes.Equal(actual.Keyed.Name, expected.Keyed.Name) && actual.Keyed.IdKind == expected.Keyed.IdKind &&
 				bytes.Equal(actual.Keyed.OperationDigest, expected.Keyed.OperationDigest) && actual.Fence == expected.Fence &&
 				actual.OperationType == expected.OperationType && actual.Keyed.MaxIdTimeMs/hourMs == expected.Keyed.MaxIdTimeMs/hourMs &&
-				(actual.Result.EqualVT(expected.Result) || actual.Result.Code != wire.CodeOK && actual.Result.Code == expected.Result.GetCode())
+				(actual.Result.EqualVT(expected.Result) ||
+					actual.Result.Code != wire.CodeOK && actual.Result.Code == expected.Result.GetCode())
 		}) {
 			t.Errorf("details=%v, expected later_clock_ms=%d and one of records=%v", detail, command.LaterClockMs, backupRecords)
 		}
@@ -85,7 +86,8 @@ func TestPreparedProgramIsAChangeOnlyOnceItApplies(t *testing.T) {
 	commands := encodeCommands([]string{"set", "k", "1"}, []string{"incr", "k"})
 	envelope := encodeCommands([]string{wire.RedisPrepareEnvelope, "k", "prepared", wire.PreparedWrite})
 	write := withRequestID(newRawProgram("k", allWriteFlags, commands), "prepared")
-	if result := f.apply(withRequestID(newRawProgram("k", allWriteFlags, append(envelope, commands...)), "prepared"))[0]; result.Code != wire.CodeOK || len(result.Value) == 0 {
+	prepared := withRequestID(newRawProgram("k", allWriteFlags, append(envelope, commands...)), "prepared")
+	if result := f.apply(prepared)[0]; result.Code != wire.CodeOK || len(result.Value) == 0 {
 		t.Fatalf("result=%v, expected the replies of a trial run", result)
 	}
 	requireChanges(t, f.readAllChanges(start))
@@ -177,12 +179,14 @@ func TestLargeWriteContinuesInBoundedChanges(t *testing.T) {
 	f := newFeedFixture(t)
 	start, value := f.getChangePositions(), strings.Repeat("v", 3<<20)
 	puts := generateOperations(4, func(index int) *wire.Operation { return newPut("", formatSortKey(index), value) })
-	requireCode(t, f.apply(withOptions(newOperation(wire.OpAtomicBatch, "p", ""), &wire.OperationOptions{Operations: puts}))[0], wire.CodeOK)
+	requireCode(t, f.apply(withOptions(newOperation(wire.OpAtomicBatch, "p", ""), &wire.OperationOptions{Operations: puts}))[0],
+		wire.CodeOK)
 	changes := f.readAllChanges(start)
 	for index, change := range changes {
 		if len(changes) != len(puts) || !bytes.Equal(change.Mutations[0].SortKey, puts[index].SortKey) ||
 			change.IsContinued != (index < len(puts)-1) || index > 0 && change.Version <= changes[index-1].Version {
-			t.Fatalf("changes[%d] of %d has version=%d, is_continued=%t, expected the puts in order", index, len(changes), change.Version, change.IsContinued)
+			t.Fatalf("changes[%d] of %d has version=%d, is_continued=%t, expected the puts in order", index, len(changes),
+				change.Version, change.IsContinued)
 		}
 	}
 }
@@ -201,7 +205,8 @@ func TestSlowConsumerKeepsFewPositionsAndMissesNothingAcrossASplit(t *testing.T)
 		}
 	}
 	for round := range roundCount {
-		parent.apply(generateOperations(partitionCount, func(index int) *wire.Operation { return newPut(fmt.Sprint(index), "", fmt.Sprint(round)) })...)
+		parent.apply(generateOperations(partitionCount,
+			func(index int) *wire.Operation { return newPut(fmt.Sprint(index), "", fmt.Sprint(round)) })...)
 		parent.advanceTime(20 * time.Minute)
 		page, changes := parent.decodeChangePage(parent.readChangePage(positions, "", 8000))
 		consume(changes)

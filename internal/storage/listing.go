@@ -83,7 +83,8 @@ func (e *execution) readListings() {
 		e.pacedFor += time.Since(queuedAt)
 		e.node.metrics.refusedCalls.Add(float64(len(indexes)))
 		for _, index := range indexes {
-			e.results[index] = wire.NewRefusal(wire.CodeOverloaded, overloadRetryAfter, "storage is overloaded: the queue of key listings and reads of changes is too long for the deadline")
+			e.results[index] = wire.NewRefusal(wire.CodeOverloaded, overloadRetryAfter,
+				"storage is overloaded: the queue of key listings and reads of changes is too long for the deadline")
 		}
 	}
 }

@@ -168,7 +168,8 @@ func MergeChangeCursors(parts []*ChangeCursor) (*ChangeCursor, error) {
 	merged := *parts[0]
 	merged.Positions = nil
 	for index, part := range parts {
-		if part.ClusterID != merged.ClusterID || part.NamespaceID != merged.NamespaceID || !bytes.Equal(part.PartitionKey, merged.PartitionKey) {
+		if part.ClusterID != merged.ClusterID || part.NamespaceID != merged.NamespaceID ||
+			!bytes.Equal(part.PartitionKey, merged.PartitionKey) {
 			return nil, fmt.Errorf("cursors[%d] belongs to another cluster, namespace or partition than cursors[0]", index)
 		}
 		merged.Positions = append(merged.Positions, part.Positions...)

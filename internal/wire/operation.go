@@ -63,7 +63,8 @@ func (x *Operation) IsNamespaceRestoreStep() bool {
 
 // IsWrite reports whether the operation goes through the Raft log and can have an unknown outcome.
 func (x *Operation) IsWrite() bool {
-	return x.Type != OpGet && x.Type != OpScan && x.Type != OpLookup && x.Type != OpRedisRead && x.Type != OpListKeys && x.Type != OpReadChanges
+	return x.Type != OpGet && x.Type != OpScan && x.Type != OpLookup && x.Type != OpRedisRead && x.Type != OpListKeys &&
+		x.Type != OpReadChanges
 }
 
 // isRowOperation reports whether the type is known, and is validated by its sort key, value and options.

@@ -17,7 +17,8 @@ func ParseWorker(text string) (number, count int, err error) {
 	number, numberErr := strconv.Atoi(numberText)
 	count, countErr := strconv.Atoi(countText)
 	if numberErr != nil || countErr != nil || count < 1 || count > MaxWorkerCount || number < 0 || number > count {
-		return 0, 0, fmt.Errorf("expected NUMBER/COUNT, such as 3/16, with a COUNT from 1 to %d and a NUMBER of at most COUNT", MaxWorkerCount)
+		return 0, 0, fmt.Errorf("expected NUMBER/COUNT, such as 3/16, with a COUNT from 1 to %d and a NUMBER of at most COUNT",
+			MaxWorkerCount)
 	}
 	if number == 0 {
 		number = count

@@ -160,7 +160,8 @@ func TestTokenLimitsTheFeedAndItsRevocationEndsAWait(t *testing.T) {
 		cursors[name], err = stores[name].GetChangeCursor(ctx, "p")
 		requireNoError(t, err)
 	}
-	if _, err := stores["chat"].WithNamespace("default").ReadChanges(ctx, cursors["default"]); !errors.Is(err, client.ErrPermissionDenied) {
+	foreign := stores["chat"].WithNamespace("default")
+	if _, err := foreign.ReadChanges(ctx, cursors["default"]); !errors.Is(err, client.ErrPermissionDenied) {
 		t.Errorf("another namespace returned error=%v, expected permission_denied", err)
 	}
 	if _, err := stores["chat"].ReadChanges(ctx, cursors["default"]); !errors.Is(err, client.ErrInvalidArgument) {
@@ -168,7 +169,8 @@ func TestTokenLimitsTheFeedAndItsRevocationEndsAWait(t *testing.T) {
 	}
 	for _, node := range secure.Manifest().Nodes {
 		if node.Role == localcluster.RoleGateway {
-			status, content := credential{config: secure.trust, token: tokens["chat"]}.sendRequest(t, "GET", node.HTTPAddress, "/v1/changes/default", "")
+			caller := credential{config: secure.trust, token: tokens["chat"]}
+			status, content := caller.sendRequest(t, "GET", node.HTTPAddress, "/v1/changes/default", "")
 			if status != http.StatusForbidden {
 				t.Errorf("status=%d, content=%s, expected 403", status, content)
 			}

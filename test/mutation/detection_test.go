@@ -54,7 +54,8 @@ func TestSimulationDetectsMutations(t *testing.T) {
 				t.Fatalf("none of seed_count=%d seeds reported any of promises=%v", *seedCountFlag, planted.expectedPromises)
 			}
 			t.Logf("detected by seeds=%v", seeds)
-			if violation := findViolation(runSeed(t.Context(), t, unmodifiedBinary, seeds[0], planted.expectedPromises), planted.expectedPromises); violation != "" {
+			outcome := runSeed(t.Context(), t, unmodifiedBinary, seeds[0], planted.expectedPromises)
+			if violation := findViolation(outcome, planted.expectedPromises); violation != "" {
 				t.Errorf("seed=%d also fails without the mutation: %s", seeds[0], violation)
 			}
 		})
@@ -147,7 +148,8 @@ func findDetectingSeeds(t *testing.T, binary string, expectedPromises []history.
 
 // runSeed returns the output of one simulation, in its own process because a mutation may panic.
 func runSeed(ctx context.Context, t *testing.T, binary string, seed int, expectedPromises []history.Promise) []byte {
-	command := exec.CommandContext(ctx, binary, "-test.run=^TestSimulation$", fmt.Sprint("-sim.first-seed=", seed), "-sim.child-output="+t.TempDir(),
+	command := exec.CommandContext(ctx, binary, "-test.run=^TestSimulation$", fmt.Sprint("-sim.first-seed=", seed),
+		"-sim.child-output="+t.TempDir(),
 		fmt.Sprint("-sim.feed=", slices.Contains(expectedPromises, history.PromiseChangeFeed)))
 	command.Env = append(os.Environ(), "GOGC=400", "GOMAXPROCS=1")
 	output, err := command.CombinedOutput()

@@ -24,14 +24,14 @@ func (s *scenario) getChangeCursor(partition string) client.ChangeCursor {
 }
 
 // readAllChanges reads until it is caught up.
-func (s *scenario) readAllChanges(cursor client.ChangeCursor) (changes []client.Change, next client.ChangeCursor) {
+func (s *scenario) readAllChanges(cursor client.ChangeCursor) (changes []client.Change) {
 	s.t.Helper()
 	for page := (client.ChangePage{NextCursor: cursor}); ; {
 		var err error
 		page, err = s.kv.ReadChanges(s.t.Context(), page.NextCursor)
 		s.requireNoError(err)
 		if changes = append(changes, page.Changes...); page.IsCaughtUp {
-			return changes, page.NextCursor
+			return changes
 		}
 	}
 }
@@ -150,7 +150,7 @@ func TestUnavailableShardDelaysNoOtherShardsChanges(t *testing.T) {
 		}
 		s.Restart(stoppedNames...)
 		s.WaitHealthy(recoveryTimeout)
-		if rest, _ := s.readAllChanges(page.NextCursor); len(page.Changes)+len(rest) != 40 {
+		if rest := s.readAllChanges(page.NextCursor); len(page.Changes)+len(rest) != 40 {
 			t.Errorf("change_count=%d and then %d, expected 40 in all", len(page.Changes), len(rest))
 		}
 	}, disableController)
@@ -167,9 +167,10 @@ func TestExportCursorJoinsFeedAfterSnapshotLoss(t *testing.T) {
 			}
 			s.Restart(s.StorageNames()...)
 		})}
-		cursor, err := jsonl.ExportWithCursor(t.Context(), s.connectBackup(backup.Options{Parallelism: 1}), "default", output, &backup.Progress{})
+		cursor, err := jsonl.ExportWithCursor(t.Context(), s.connectBackup(backup.Options{Parallelism: 1}), "default", output,
+			&backup.Progress{})
 		s.requireNoError(err)
-		changes, _ := s.readAllChanges(client.ChangeCursor(cursor))
+		changes := s.readAllChanges(client.ChangeCursor(cursor))
 		// An exported row of 100 KiB is from before the overwrites, so the feed must have its overwrite, and no other.
 		if oldRowCount := len(output.content) / (100 << 10 * 4 / 3); oldRowCount == 0 || oldRowCount == 30 || len(changes) != oldRowCount {
 			t.Errorf("old_row_count=%d of 30, change_count=%d, expected both to be equal and to cover a part", oldRowCount, len(changes))
@@ -198,7 +199,7 @@ func TestCursorFailsAfterTrustSurvivors(t *testing.T) {
 		}
 		cursor := s.getChangeCursor("")
 		s.putValues(3, 10, 0)
-		if changes, _ := s.readAllChanges(cursor); len(changes) != 3 {
+		if changes := s.readAllChanges(cursor); len(changes) != 3 {
 			t.Errorf("change_count=%d, expected 3 after a new cursor", len(changes))
 		}
 	})
@@ -267,7 +268,8 @@ func TestViewersBeyondTheLimitGetChangesAndDelayNoRead(t *testing.T) {
 		results := make(chan error, viewerCount)
 		for index := range viewerCount {
 			go func() {
-				_, err := viewers.ReadChanges(t.Context(), cursor, client.WithWait(4*time.Second), client.WithPartition(fmt.Sprint("v", index)))
+				_, err := viewers.ReadChanges(t.Context(), cursor, client.WithWait(4*time.Second),
+					client.WithPartition(fmt.Sprint("v", index)))
 				results <- err
 			}()
 			if index%100 == 0 {

@@ -99,7 +99,8 @@ func runCampaignSeed(t *testing.T, seed uint64, totals *campaignTotals) error {
 	}
 	totals.addResult(seed, result, err)
 	if err != nil {
-		t.Errorf("seed=%d failed: %v\nschedule, logs and history: %s\nrerun: make simulate FIRST_SEED=%d SEEDS=1 REPEAT=20 SHARD_KEY=%t FEED=%t",
+		t.Errorf("seed=%d failed: %v\nschedule, logs and history: %s\n"+
+			"rerun: make simulate FIRST_SEED=%d SEEDS=1 REPEAT=20 SHARD_KEY=%t FEED=%t",
 			seed, err, outputDirectory, seed, *shardKeyFlag, *feedFlag)
 		return nil
 	}
