@@ -1,0 +1,58 @@
+# The change feed
+
+[docs/change-feed.md](../docs/change-feed.md) describes the feature, and [the storage format](../docs/storage-format.md#changes) its records.
+
+## Problem
+
+A search index, a warehouse or a second device could learn of a write only by scanning again. A second write from the application, to a queue, is lost or
+reordered whenever one of the two writes fails. Continuous backup and a standby cluster need the same ordered list of writes, with their request records.
+
+## Where the changes are stored
+
+| Option | Outcome |
+| --- | --- |
+| Read the Raft log | Rejected. It has commands, not effects: an increment, a condition or a Redis program would have to run again. It is truncated within a day, stays with the parent at a split, and a snapshot does not carry it |
+| Scan rows by version | Rejected. It misses deletes and overwritten values, and costs a scan per read |
+| A table of the state machine, keyed by hour, hash bucket, namespace and version | Chosen. It commits with the rows, splits and moves with them, and expires by one range deletion per hour, as request records do |
+
+A cursor is a list of hash ranges with a version each. It names no shard and no node, so a failover, a split and a move need no translation.
+
+## What is recorded
+
+The first plan took the changes from the batch's overlay at commit. The overlay also has what replicas do differently, such as the removal of expired rows and a hash
+header's counters, so the records would have differed between replicas. The recorder is told of each effect where a write causes it. A savepoint undoes the effects of a failed
+atomic batch and of a prepared batch's trial run, and a row that one write changes twice appears once.
+
+- **Large writes.** A few bytes of a Redis program can rewrite many large values. Failing such a write as `too_large` would let `enable-feed` break an application, so a write above
+  4 MiB continues in further records.
+- **Lists.** Their rows are an internal layout. Consumers get `list_changed`, and the rows are in the record's details.
+- **Details for a restore.** Each record also has the write's request record, in the form of a backup, and the command's later clock. A failure has only its code, because
+  its wording may differ between the releases of a rolling upgrade.
+- **Settings.** The configuration has the revision at which a feed was enabled, and each leader copies it through its log. A feed that is disabled and enabled again is thus a different
+  feed, even on a shard that saw neither step.
+
+## Purge
+
+Deleting a partition's changes would mean reading up to 25 hours of its bucket in the apply path, which makes a purge's cost depend on other partitions' writes. The purge marks
+that hide recorded results hide changes too, at once, and the bytes leave with their hour, the same deadline as for recorded results. `purge_version` spares the lookup of a mark
+for changes after the shard's last purge.
+
+## Lost history
+
+After `trust-survivors`, a shard skips versions, and a consumer may have read changes that the survivors never had. Keeping the cursors below the survivors' last version looked safe.
+It is not: a survivor can apply an uncommitted suffix, so one version can name two different writes. Every skip therefore invalidates all earlier cursors of that shard.
+
+## Size of a cursor
+
+A page that ends inside a shard leaves two positions, before and after the bucket where it ended. If the next page started again at the first bucket with a new target version, a slow
+consumer's cursor would grow by a position per page, and the last buckets would starve. A read first brings the whole shard to the cursor's highest version, so a shard has at most three positions.
+
+## Waiting
+
+A reader of one partition waits at the shard's leader, in a table keyed by hash, and reads only once it is woken. Without waiters, that costs one uncontended lock per batch.
+A reader of a namespace would be woken by nearly every batch, so it polls every 100 to 250 ms, through the slots that bound key listings.
+
+## Checks
+
+`make simulate FEED=true` exports at random times, follows each export's cursor and compares both with the acknowledged history. 120 seeds passed, with 657,176 changes, 848 splits and
+4,407 elections. test/mutation plants 6 bugs for that check and 7 for directed tests.
