@@ -79,19 +79,19 @@ func (n *Node) sampleHealth(now time.Duration) health.Sample {
 		SyncAge: syncAge,
 		ReadAge: readAge,
 		// Workers wait for flushes, which never finish on a full disk although the log may still work.
-		BlockedAge:           max(syncAge, n.replicas.CountBlockedTime(), n.store.StallAge()),
-		QueueDelay:           n.admission.GetDelay(wallTime, admission.Queue),
-		HasQueuedRequests:    len(n.requests) > 0,
-		SheddingAge:          wallTime.Sub(n.admission.LastSheddingAt()),
-		Space:                n.getSpaceLevel(),
-		HasWritePressure:     n.getWritePressure() != "",
-		HasBacklog:           n.store.HasBacklog(),
-		IsDelayedBySnapshots: n.snapshots.SampleLatency(now),
-		GatewayCounts:        *n.gateways.countsByZone.Load(),
+		BlockedAge:        max(syncAge, n.replicas.CountBlockedTime(), n.store.StallAge()),
+		QueueDelay:        n.admission.GetDelay(wallTime, admission.Queue),
+		HasQueuedRequests: len(n.requests) > 0,
+		SheddingAge:       wallTime.Sub(n.admission.LastSheddingAt()),
+		Space:             n.getSpaceLevel(),
+		HasWritePressure:  n.getWritePressure() != "",
+		HasBacklog:        n.store.HasBacklog(),
+		GatewayCounts:     *n.gateways.countsByZone.Load(),
 	}
 	if n.config.ReadCPUTime != nil {
 		sample.CPUTime = n.config.ReadCPUTime() / time.Duration(n.config.CPUCount)
 	}
+	sample.IsDelayedBySnapshots = n.snapshots.SampleLatency(now, sample.CPUTime)
 	return sample
 }
 

@@ -48,6 +48,7 @@ func (n peerHost) DescribeNode(heartbeat *wire.Heartbeat) {
 func (n *Node) newSnapshotTransfers() *snapshot.Transfers {
 	return snapshot.NewTransfers(snapshot.Config{
 		BytesPerSecond: n.config.SnapshotBytesPerSecond,
+		CPUCount:       n.config.CPUCount,
 		Store:          n.store,
 		Peers:          n.peers,
 		Scope:          n.scope,

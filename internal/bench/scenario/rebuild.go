@@ -26,9 +26,10 @@ type rebuildReport struct {
 	report.Common
 	Idle   rebuildFigures `json:"idle"`
 	Loaded rebuildFigures `json:"loaded"`
-	// Baseline is the same load while the node is down.
-	Baseline report.Interval `json:"baseline"`
-	P99Ratio report.Figure   `json:"p99_ratio"`
+	// Baseline and Recovered are the same load while the node is down, and after the rebuild.
+	Baseline  report.Interval `json:"baseline"`
+	Recovered report.Interval `json:"recovered"`
+	P99Ratio  report.Figure   `json:"p99_ratio"`
 }
 
 // rebuildFigures count 10^6 bytes as a megabyte.
@@ -54,7 +55,7 @@ func (r *rebuildReport) ListRows() []report.Row {
 		{Label: "CPU-s per GB", Value: fmt.Sprintf("senders %s, receiver %s",
 			r.Idle.SenderCPUSecondsPerGigabyte, r.Idle.ReceiverCPUSecondsPerGigabyte)},
 		{Label: "loaded rebuild", Value: r.Loaded.String()},
-		{Label: "p99 over baseline", Value: fmt.Sprintf("%s (baseline %s ms)", r.P99Ratio, r.Baseline.ActionP99Ms)},
+		{Label: "p99 over baseline", Value: fmt.Sprintf("%s (%s ms before, %s ms after)", r.P99Ratio, r.Baseline.ActionP99Ms, r.Recovered.ActionP99Ms)},
 	}, r.Common.ListRows()...)
 }
 
@@ -122,17 +123,21 @@ func (r *rebuildRun) emptyVictim(ctx context.Context) error {
 	return os.RemoveAll(r.victim.DataDir)
 }
 
-// measureLoadedRebuild starts the victim after the baseline, and keeps the load until the rebuild has ended.
+// measureLoadedRebuild starts the victim after the baseline, and keeps the load for as long again after the rebuild.
 func (r *rebuildRun) measureLoadedRebuild(ctx context.Context, result *rebuildReport) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	startedAt := time.Now()
 	var isFinished atomic.Bool
+	var recoveredAt time.Duration
 	rebuilt := make(chan error, 1)
 	go func() {
 		err := fault.Sleep(ctx, r.spec.Duration)
 		if err == nil {
 			result.Loaded, err = r.measureRebuild(ctx)
+		}
+		if recoveredAt = time.Since(startedAt); err == nil {
+			err = fault.Sleep(ctx, r.spec.Duration)
 		}
 		isFinished.Store(true)
 		rebuilt <- err
@@ -158,6 +163,7 @@ func (r *rebuildRun) measureLoadedRebuild(ctx context.Context, result *rebuildRe
 	usage.FrameCount = uint64(float64(usage.FrameCount) * share)
 	result.Common = (&period{report.NewMeasurement(during, usage, r.spec.MaxGeneratorLag), series}).buildReport()
 	result.Baseline = report.NewInterval(mergeIntervals(0, r.spec.Duration))
+	result.Recovered = report.NewInterval(mergeIntervals(recoveredAt, recoveredAt+r.spec.Duration))
 	result.P99Ratio = report.NewInterval(during).ActionP99Ms / result.Baseline.ActionP99Ms
 	return nil
 }

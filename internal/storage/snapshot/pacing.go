@@ -13,8 +13,11 @@ import (
 const (
 	// The minimum rate keeps a repair going under any foreground load. It is a fraction of a low maximum.
 	maxYieldBytesPerSecond, yieldDivisor = 16 << 20, 8
-	// rateGrowth is the factor per latencyWindow, which doubles the rate in 3 s.
+	// rateGrowth is the factor per latencyWindow after a repair's first congestion. It doubles the rate in 3 s.
 	rateGrowth = 1.125
+	// bytesPerIdleCPU bounds each direction beside foreground traffic, in bytes per second. Sending that takes about a sixth
+	// of the CPU. The mean latency shows a lack of CPU only after the tail has doubled (journal/repair-speed.md).
+	bytesPerIdleCPU = 56 << 20
 	// The rate stays within maxRateHeadroom times the recent throughput, or halving it would not slow the transfers.
 	// throughputDecay is the factor per latencyWindow with which a peak of that throughput is forgotten.
 	maxRateHeadroom, throughputDecay = 1.5, 0.9
@@ -42,17 +45,36 @@ type ratePacer struct {
 	maxRate rate.Limit
 	// yieldLimiter replaces limiter for a chunk while either end is congested.
 	limiter, yieldLimiter *rate.Limiter
+	// incomingLimiter delays the answers to incoming chunks, because a node can have many senders.
+	incomingLimiter *rate.Limiter
 	// windowBytes is what snapshots and restores have moved since the last updateRate.
 	windowBytes atomic.Int64
 
 	mutex          sync.Mutex
 	decreasedAt    time.Time
 	peakThroughput rate.Limit
+	// cpuRate is what the idle CPUs allow. isSlowStart lasts from the start of a repair to its first congestion.
+	cpuRate     rate.Limit
+	isSlowStart bool
 }
 
 func newRatePacer(bytesPerSecond int) *ratePacer {
 	maxRate, yieldLimiter := rate.Limit(bytesPerSecond), NewYieldLimiter(bytesPerSecond)
-	return &ratePacer{maxRate: maxRate, limiter: rate.NewLimiter(maxRate, yieldLimiter.Burst()), yieldLimiter: yieldLimiter}
+	return &ratePacer{
+		maxRate: maxRate, limiter: rate.NewLimiter(maxRate, yieldLimiter.Burst()), yieldLimiter: yieldLimiter,
+		incomingLimiter: rate.NewLimiter(rate.Inf, maxChunkBytes), cpuRate: rate.Inf,
+	}
+}
+
+// observeIdleCPUs takes the mean number of CPUs that the process left idle in the last latencyWindow, and precedes updateRate.
+func (p *ratePacer) observeIdleCPUs(idleCount float64, hasForeground bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.cpuRate = rate.Inf
+	if hasForeground {
+		p.cpuRate = rate.Limit(max(idleCount*bytesPerIdleCPU, maxYieldBytesPerSecond))
+	}
+	p.incomingLimiter.SetLimit(p.cpuRate)
 }
 
 // updateRate runs once per latencyWindow. With foreground traffic, a repair starts at the minimum rate.
@@ -65,7 +87,10 @@ func (p *ratePacer) updateRate(now time.Time, isTransferring, hasForeground bool
 	case !hasForeground && now.Sub(p.decreasedAt) >= congestionMemory:
 		p.setRateLocked(p.maxRate)
 	case !isTransferring:
+		p.isSlowStart = true
 		p.setRateLocked(p.yieldLimiter.Limit())
+	case p.isSlowStart:
+		p.setRateLocked(p.peakThroughput * maxRateHeadroom)
 	default:
 		p.setRateLocked(min(p.limiter.Limit()*rateGrowth, p.peakThroughput*maxRateHeadroom))
 	}
@@ -77,12 +102,13 @@ func (p *ratePacer) decreaseRate(now time.Time) {
 	defer p.mutex.Unlock()
 	if now.Sub(p.decreasedAt) >= health.CongestionWindow {
 		p.decreasedAt = now
+		p.isSlowStart = false
 		p.setRateLocked(p.limiter.Limit() / 2)
 	}
 }
 
 func (p *ratePacer) setRateLocked(bytesPerSecond rate.Limit) {
-	p.limiter.SetLimit(min(max(bytesPerSecond, p.yieldLimiter.Limit()), p.maxRate))
+	p.limiter.SetLimit(min(max(bytesPerSecond, p.yieldLimiter.Limit()), p.maxRate, p.cpuRate))
 }
 
 func (p *ratePacer) selectLimiter(isCongested bool) *rate.Limiter {
@@ -112,7 +138,9 @@ type latencyMonitor struct {
 	totalDuration, requestCount atomic.Int64
 
 	// The other fields belong to the ticker.
-	windowEnd, uncongestedAt, transferringUntil time.Duration
+	windowStart, uncongestedAt, transferringUntil time.Duration
+	// windowCPUTime is the argument of SampleLatency at windowStart.
+	windowCPUTime time.Duration
 	// baseline is 0 before the first window with enough requests.
 	baseline float64
 }
@@ -142,8 +170,9 @@ func (m *latencyMonitor) closeWindow(isUndisturbed bool) (hasForeground, isEleva
 // ObserveRequest takes the duration of a foreground request.
 func (t *Transfers) ObserveRequest(duration time.Duration) { t.latency.observeRequest(duration) }
 
-// SampleLatency runs once per tick, and reports whether snapshots or restores seem to delay requests or compactions.
-func (t *Transfers) SampleLatency(now time.Duration) (isDelayed bool) {
+// SampleLatency runs once per tick, with the CPU time of the process divided by its CPU count. It reports whether snapshots
+// or restores seem to delay requests, or the compactions that requests need.
+func (t *Transfers) SampleLatency(now, cpuTime time.Duration) (isDelayed bool) {
 	monitor := &t.latency
 	if t.restores.hasLoaded.Swap(false) || t.isTransferring() {
 		monitor.transferringUntil = now + transferMemory
@@ -151,13 +180,16 @@ func (t *Transfers) SampleLatency(now time.Duration) (isDelayed bool) {
 	if !t.host.IsCongested() {
 		monitor.uncongestedAt = now
 	}
-	if now < monitor.windowEnd {
+	if now < monitor.windowStart+latencyWindow {
 		return false
 	}
-	monitor.windowEnd = now + latencyWindow
+	utilization := float64(cpuTime-monitor.windowCPUTime) / float64(now-monitor.windowStart)
+	monitor.windowStart = now
+	monitor.windowCPUTime = cpuTime
 	isTransferring := now < monitor.transferringUntil
 	hasForeground, isElevated := monitor.closeWindow(!isTransferring || now-monitor.uncongestedAt > health.CongestionWindow)
+	t.pacer.observeIdleCPUs((1-utilization)*float64(t.config.CPUCount), hasForeground)
 	t.pacer.updateRate(time.Now(), isTransferring, hasForeground)
 	t.restores.hasForeground.Store(hasForeground)
-	return isTransferring && (isElevated || t.config.Store.HasBacklog())
+	return isTransferring && hasForeground && (isElevated || t.config.Store.HasBacklog())
 }

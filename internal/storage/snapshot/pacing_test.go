@@ -94,3 +94,30 @@ func TestLatencyBaselineIgnoresWhatSnapshotsAdd(t *testing.T) {
 		t.Errorf("one request gave hasForeground=%v and isElevated=%v, expected neither", hasForeground, isElevated)
 	}
 }
+
+// Requests take 1.6 of 4 CPUs, and then all of them. Sending takes 2.5 CPU-seconds per GB.
+func TestSnapshotRateFollowsTheIdleCPUs(t *testing.T) {
+	pacer, now := newRatePacer(math.MaxInt), time.Now()
+	requireRate := func(windowCount int, foregroundCPUCount float64, lower, upper rate.Limit) {
+		t.Helper()
+		for range windowCount {
+			bytesPerSecond := float64(pacer.limiter.Limit())
+			now = now.Add(latencyWindow)
+			pacer.windowBytes.Add(int64(bytesPerSecond * latencyWindow.Seconds()))
+			pacer.observeIdleCPUs(4-foregroundCPUCount-2.5e-9*bytesPerSecond, true)
+			pacer.updateRate(now, true, true)
+		}
+		for _, limit := range []rate.Limit{pacer.limiter.Limit(), pacer.incomingLimiter.Limit()} {
+			if limit < lower || limit > upper {
+				t.Fatalf("rate=%v after window_count=%d, expected %v to %v", limit, windowCount, lower, upper)
+			}
+		}
+	}
+	pacer.updateRate(now, false, true)
+	requireRate(6, 1.6, 115e6, 130e6)
+	requireRate(1000, 1.6, 115e6, 130e6)
+	requireRate(1, 4, maxYieldBytesPerSecond, maxYieldBytesPerSecond)
+	if pacer.observeIdleCPUs(0, false); pacer.incomingLimiter.Limit() != rate.Inf {
+		t.Errorf("incoming rate=%v without foreground traffic, expected no limit", pacer.incomingLimiter.Limit())
+	}
+}

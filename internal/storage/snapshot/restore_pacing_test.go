@@ -19,7 +19,7 @@ func TestRestoreIsPacedOnlyBesideForegroundRequests(t *testing.T) {
 		t.Errorf("pause=%s before any window with requests, expected 0", pause)
 	}
 	transfers.restores.hasLoaded.Store(false)
-	transfers.SampleLatency(time.Second)
+	transfers.SampleLatency(time.Second, 0)
 	// The limiter's burst is a tenth of a second.
 	if pause := transfers.ChargeRestore(time.Now(), 2*minBytesPerSecond); pause.Round(100*time.Millisecond) != 1900*time.Millisecond {
 		t.Errorf("pause=%s beside requests, expected 1.9s", pause)

@@ -35,6 +35,7 @@ const (
 type Config struct {
 	// BytesPerSecond limits the outgoing transfers together.
 	BytesPerSecond int
+	CPUCount       int
 
 	Store  *kv.Store
 	Peers  *peer.Set
