@@ -17,12 +17,16 @@ const (
 	yieldTimePerSlice = 3 * SliceTime
 	// maxYieldDebt is how far the yields may exceed that mean. It spans a peak of requests.
 	maxYieldDebt = 10 * time.Millisecond
+	// bytesPerCheck takes about a tenth of SliceTime to copy, check and compress.
+	bytesPerCheck = 4 << 10
 )
 
 // A Slice is the current period of background work on one goroutine. A nil Slice never ends.
 type Slice struct {
 	startedAt time.Time
 	yieldDebt time.Duration
+	// uncheckedBytes is the work since ChargeBytes last read the clock.
+	uncheckedBytes int
 }
 
 // IsUsedUp reports whether the work must yield. That is true of the zero value.
@@ -34,6 +38,14 @@ func (s *Slice) IsUsedUp() bool {
 func (s *Slice) YieldIfUsedUp() {
 	if s.IsUsedUp() {
 		s.startNext(yieldCPU)
+	}
+}
+
+// ChargeBytes is YieldIfUsedUp for a loop over small items, whose work takes about as long as reading the clock.
+func (s *Slice) ChargeBytes(sizeBytes int) {
+	if s.uncheckedBytes += sizeBytes; s.uncheckedBytes >= bytesPerCheck {
+		s.uncheckedBytes = 0
+		s.YieldIfUsedUp()
 	}
 }
 

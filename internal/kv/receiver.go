@@ -91,9 +91,9 @@ func (r *SnapshotReceiver) Write(chunk []byte) error {
 		}
 		entries, err := r.stream.openChunk(chunk)
 		for err == nil && len(entries) > 0 {
-			r.slice.YieldIfUsedUp()
 			var key, value []byte
 			if key, value, entries, err = cutChunkEntry(entries); err == nil {
+				r.slice.ChargeBytes(len(key) + len(value))
 				err = r.addEntry(key, value)
 			}
 		}

@@ -63,7 +63,7 @@ func (s *Snapshot) NextChunk(buffer []byte, maxBytes int) ([]byte, error) {
 	}
 	chunk, position := s.stream.startChunk(buffer), s.position
 	err := s.visitEntries(&position, maxBytes-chunkHeaderBytes-chunkChecksumBytes, func(key, value []byte) error {
-		s.slice.YieldIfUsedUp()
+		s.slice.ChargeBytes(len(key) + len(value))
 		chunk = appendChunkEntry(chunk, key, value)
 		return nil
 	})
