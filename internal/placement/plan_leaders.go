@@ -163,8 +163,8 @@ func (p *planner) changeSender(shard *shardPlan) {
 		return
 	}
 	successor := p.chooseLeader(shard)
-	if successor != nil && p.getNode(successor).isStable && p.getNode(successor).sendingCount < p.policy.MaxMovesPerNode {
-		p.getNode(successor).sendingCount++
+	if successor != nil && p.getNode(successor).isStable && p.getNode(successor).sending.acceptsTransfer(shard, p.policy) {
+		p.getNode(successor).sending.addTransfer(shard)
 		p.transferLeadership(shard, successor, "transfer leadership to spread a repair")
 	}
 }

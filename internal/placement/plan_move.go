@@ -83,7 +83,7 @@ func (p *planner) isEligible(shard *shardPlan, source, target *nodePlan) bool {
 		// A voter in a crash loop, or one that only some peers reach, is better than none.
 		isUsable := target.isHealthy() || target.NodeView.isHealthy() && !shard.awaitsCrashLoop
 		// startMove waits for transfers, but learners that receive nothing may keep their space for good.
-		if !isUsable || target.exceedsRepairLimit(shard, target.incomingBytes*uint64(toInt(target.receivingCount == 0))) {
+		if !isUsable || target.exceedsRepairLimit(shard, target.incomingBytes*uint64(toInt(target.receiving.totalCount == 0))) {
 			return false
 		}
 	} else if !target.isStable && (!shard.mustMoveFrom(source) || !target.isHealthy() && !target.mayReturn) {
@@ -173,17 +173,17 @@ func (p *planner) startMove(m *move) bool {
 		return false
 	}
 	p.hasUrgentMoves = p.hasUrgentMoves || shard.mustMoveFrom(m.source)
-	if target.awaitsTransfers(shard) || target.receivingCount >= p.policy.MaxMovesPerNode ||
+	if target.awaitsTransfers(shard) || !target.receiving.acceptsTransfer(shard, p.policy) ||
 		slices.ContainsFunc(shard.Strays, func(stray *ReplicaView) bool { return stray.Node == target.NodeView }) {
 		return false
 	}
-	if sender.sendingCount >= p.policy.MaxMovesPerNode {
+	if !sender.sending.acceptsTransfer(shard, p.policy) {
 		p.changeSender(shard)
 		return false
 	}
-	target.receivingCount++
+	target.receiving.addTransfer(shard)
 	target.incomingBytes += shard.sizeBytes
-	sender.sendingCount++
+	sender.sending.addTransfer(shard)
 	change := &wire.ChangeReplicas{AddLearnerNodeId: target.Id, FirstIncarnation: target.Report.Incarnation}
 	if m.source != nil {
 		change.ReplacedReplicaId = shard.findVoter(m.source).id

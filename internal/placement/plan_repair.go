@@ -118,8 +118,8 @@ func (p *planner) setCandidate(shard *shardPlan, learner *ReplicaView) {
 	shard.candidate = learner
 	if shard.Leader != nil && !shard.isReady(learner) {
 		p.InProgress = true
-		p.getNode(learner).receivingCount++
-		p.getNode(shard.Leader).sendingCount++
+		p.getNode(learner).receiving.addTransfer(shard)
+		p.getNode(shard.Leader).sending.addTransfer(shard)
 	}
 }
 

@@ -73,14 +73,29 @@ type nodePlan struct {
 	voterBytes       uint64
 	weight           float64
 	hasUnknownWeight bool
-	// receivingCount and sendingCount are the learners that are catching up on and from this node.
-	receivingCount, sendingCount int
+	// receiving and sending count the learners that are catching up on and from this node.
+	receiving, sending transferCounts
 	// storedBytes and incomingBytes are the sizes of the node's replicas that have their data, and of its other learners.
 	storedBytes, incomingBytes uint64
 	// isGaining and isMoveSource are true if a move in progress ends or starts here.
 	isGaining, isMoveSource bool
 	// newLeaderCount is the number of leadership transfers to this node in this round.
 	newLeaderCount int
+}
+
+// transferCounts keeps a repair from waiting for moves, which the nodes slow down beside it.
+type transferCounts struct{ totalCount, repairCount int }
+
+func (c *transferCounts) addTransfer(shard *shardPlan) {
+	c.totalCount++
+	c.repairCount += toInt(len(shard.Voters) < topology.ReplicationFactor)
+}
+
+func (c *transferCounts) acceptsTransfer(shard *shardPlan, policy Policy) bool {
+	if len(shard.Voters) < topology.ReplicationFactor {
+		return c.repairCount < policy.MaxMovesPerNode
+	}
+	return c.totalCount < policy.MaxMovesPerNode
 }
 
 type shardPlan struct {

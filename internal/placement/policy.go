@@ -25,7 +25,7 @@ type Policy struct {
 	// ChecksumInterval is the period in which every shard's replicas are compared once. Default: 24 h.
 	ChecksumInterval time.Duration
 	// MaxMovesPerNode bounds the new learners that a node receives at once, and those that it sends
-	// snapshots to. Default: 8.
+	// snapshots to. A repair counts only other repairs. Default: 8.
 	MaxMovesPerNode int
 }
 

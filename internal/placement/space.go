@@ -68,8 +68,8 @@ func (n *nodePlan) lacksMargin(addedBytes uint64) bool {
 // awaitsTransfers reports whether shard must wait for the transfers to the node. Each needs a margin of its own, because its size
 // is an estimate. The free space lacks a part of them already, so the node may prove to have room.
 func (n *nodePlan) awaitsTransfers(shard *shardPlan) bool {
-	marginBytes := uint64(n.receivingCount) * n.Report.GetDiskReserveBytes() / 2
-	return n.receivingCount > 0 && n.lacksMargin(n.incomingBytes+marginBytes+shard.sizeBytes) ||
+	marginBytes := uint64(n.receiving.totalCount) * n.Report.GetDiskReserveBytes() / 2
+	return n.receiving.totalCount > 0 && n.lacksMargin(n.incomingBytes+marginBytes+shard.sizeBytes) ||
 		len(shard.Voters) < topology.ReplicationFactor && n.exceedsRepairLimit(shard, n.incomingBytes)
 }
 

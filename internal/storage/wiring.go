@@ -8,7 +8,6 @@ import (
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/storage/replica"
 	"github.com/kiwave/kvgate/internal/storage/snapshot"
-	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -63,22 +62,9 @@ type snapshotHost struct{ *Node }
 
 func (n snapshotHost) IsCongested() bool { return n.getHealth().IsCongested }
 
-func (n snapshotHost) ClassifyTransfer(first *wire.SnapshotChunk) snapshot.Purpose {
-	descriptor := first.State.Shard
-	member := n.replicas.GetTable().ByShard[descriptor.ShardId]
-	if member != nil && member.GetShard() != nil {
-		return snapshot.ReplacesRows
-	}
-	otherVoterCount := 0
-	for _, replica := range descriptor.Replicas {
-		if replica.IsVoter() && replica.Id != first.ToReplicaId {
-			otherVoterCount++
-		}
-	}
-	if otherVoterCount < topology.ReplicationFactor {
-		return snapshot.RepairsShard
-	}
-	return snapshot.MovesReplica
+func (n snapshotHost) HasShardData(shardID uint64) bool {
+	member := n.replicas.GetTable().ByShard[shardID]
+	return member != nil && member.GetShard() != nil
 }
 
 func (n snapshotHost) CheckSpace(chunkBytes int, purpose snapshot.Purpose) error {

@@ -15,7 +15,7 @@ import (
 
 const (
 	// ReplicationFactor is the number of voters of a fully replicated shard.
-	ReplicationFactor = 3
+	ReplicationFactor = wire.ReplicationFactor
 	// MaxShardCount keeps the cluster state below wire.MaxValueBytes, and the IDs of a new cluster's
 	// shards below those that splits create.
 	MaxShardCount = wire.BucketCount

@@ -1,5 +1,8 @@
 package wire
 
+// ReplicationFactor is the number of voters of a healthy shard.
+const ReplicationFactor = 3
+
 // FindReplica returns the replica with replicaID, or nil.
 func (x *ShardDescriptor) FindReplica(replicaID uint64) *Replica {
 	for _, replica := range x.GetReplicas() {
@@ -23,6 +26,17 @@ func (x *ShardDescriptor) FindReplicaOnNode(nodeID uint64) *Replica {
 // ProvesRemoval reports whether replicaID was once a member of the shard and no longer is.
 func (x *ShardDescriptor) ProvesRemoval(replicaID uint64) bool {
 	return replicaID < x.GetNextReplicaId() && x.FindReplica(replicaID) == nil
+}
+
+// IsMoveTarget reports whether the shard has all its voters without replicaID. Otherwise a copy to that replica is a repair.
+func (x *ShardDescriptor) IsMoveTarget(replicaID uint64) bool {
+	otherVoterCount := 0
+	for _, replica := range x.GetReplicas() {
+		if replica.IsVoter() && replica.Id != replicaID {
+			otherVoterCount++
+		}
+	}
+	return otherVoterCount >= ReplicationFactor
 }
 
 // IsJoint reports whether the descriptor is a joint configuration.

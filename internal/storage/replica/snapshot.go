@@ -78,13 +78,14 @@ func (r *Replica) sendReplacementSnapshot(remote *peer.Peer, followerID uint64) 
 }
 
 func (r *Replica) sendSnapshot(remote *peer.Peer, followerID, term uint64) error {
-	isMember := func() bool { return r.GetDescriptor().FindReplica(followerID) != nil }
-	follower := snapshot.Follower{Peer: remote, ReplicaID: followerID, Progress: r.snapshotProgress.getProgress(followerID, term), IsMember: isMember}
+	follower := snapshot.Follower{
+		Peer: remote, ReplicaID: followerID, Progress: r.snapshotProgress.getProgress(followerID, term), GetDescriptor: r.GetDescriptor,
+	}
 	var pin *raftlog.Pin
 	var snapshotIndex uint64
 	err := r.config.Snapshots.Send(follower, func() (source *kv.Snapshot, err error) {
 		err = r.runTask(func() {
-			if r.isLeaderInTerm(term) && isMember() {
+			if r.isLeaderInTerm(term) && r.GetDescriptor().FindReplica(followerID) != nil {
 				source = r.shard.Load().NewSnapshot()
 				snapshotIndex = source.State().AppliedIndex
 				pin = r.log.Pin(snapshotIndex)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -64,7 +66,8 @@ func (t *Transfers) routeChunk(chunk incomingChunk, disconnected <-chan struct{}
 		if chunk.State.GetShard().GetHashRange() == nil {
 			return errTransferEnded
 		}
-		if t.evictSuspendedLocked(chunk.State.Shard.ShardId); len(t.incoming) >= maxIncomingCount {
+		t.evictSuspendedLocked(chunk.State.Shard.ShardId)
+		if t.countRepairsLocked() >= maxIncomingCount || isMove(chunk.SnapshotChunk) && len(t.incoming) >= maxIncomingCount {
 			return errNoFreeSlot
 		}
 		transfer = &incomingTransfer{first: chunk.SnapshotChunk, arrived: make(chan struct{}, 1)}
@@ -79,6 +82,26 @@ func (t *Transfers) routeChunk(chunk incomingChunk, disconnected <-chan struct{}
 	transfer.isWaiting = false
 	transfer.notify()
 	return nil
+}
+
+func isMove(first *wire.SnapshotChunk) bool { return first.State.Shard.IsMoveTarget(first.ToReplicaId) }
+
+func (t *Transfers) countRepairsLocked() (repairCount int) {
+	for _, transfer := range t.incoming {
+		if !isMove(transfer.first) {
+			repairCount++
+		}
+	}
+	return repairCount
+}
+
+func (t *Transfers) selectIncomingLimiter(transfer *incomingTransfer) *rate.Limiter {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if isMove(transfer.first) && t.countRepairsLocked() > 0 {
+		return t.pacer.incomingYieldLimiter
+	}
+	return t.pacer.incomingLimiter
 }
 
 // evictSuspendedLocked ends the suspended transfers that a new one for shardID supersedes, or whose slot it needs.

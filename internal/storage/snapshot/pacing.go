@@ -43,10 +43,11 @@ const (
 // decrease, so it finds the hardware's rate in a time that grows only with its logarithm (journal/repair-speed.md).
 type ratePacer struct {
 	maxRate rate.Limit
-	// yieldLimiter replaces limiter for a chunk while either end is congested.
+	// yieldLimiter replaces limiter for a chunk while either end is congested, and for the moves beside a repair.
 	limiter, yieldLimiter *rate.Limiter
 	// incomingLimiter delays the answers to incoming chunks, because a node can have many senders.
-	incomingLimiter *rate.Limiter
+	// incomingYieldLimiter replaces it for the moves beside a repair.
+	incomingLimiter, incomingYieldLimiter *rate.Limiter
 	// windowBytes is what snapshots and restores have moved since the last updateRate.
 	windowBytes atomic.Int64
 
@@ -62,7 +63,8 @@ func newRatePacer(bytesPerSecond int) *ratePacer {
 	maxRate, yieldLimiter := rate.Limit(bytesPerSecond), NewYieldLimiter(bytesPerSecond)
 	return &ratePacer{
 		maxRate: maxRate, limiter: rate.NewLimiter(maxRate, yieldLimiter.Burst()), yieldLimiter: yieldLimiter,
-		incomingLimiter: rate.NewLimiter(rate.Inf, maxChunkBytes), cpuRate: rate.Inf,
+		incomingLimiter: rate.NewLimiter(rate.Inf, maxChunkBytes), incomingYieldLimiter: rate.NewLimiter(maxYieldBytesPerSecond, maxChunkBytes),
+		cpuRate: rate.Inf,
 	}
 }
 

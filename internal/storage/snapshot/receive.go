@@ -72,12 +72,12 @@ func (t *Transfers) runIncomingTransfer(transfer *incomingTransfer) {
 	// Abort closes, and so syncs, the open table.
 	defer func() { _ = t.runDiskStep(func() error { receiver.Abort(); return nil }) }()
 	writeData := func(data []byte) error {
-		if err := WaitForBytes(t.config.Scope.Context(), t.pacer.incomingLimiter, len(data)); err != nil {
+		if err := WaitForBytes(t.config.Scope.Context(), t.selectIncomingLimiter(transfer), len(data)); err != nil {
 			return err
 		}
 		return t.runDiskStep(func() error { return receiver.Write(data) })
 	}
-	purpose := t.host.ClassifyTransfer(first)
+	purpose := t.classifyTransfer(transfer)
 	// parts has the data of the continued messages since the last complete chunk.
 	var parts []byte
 	for sequence := uint64(0); ; sequence++ {

@@ -13,17 +13,23 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// versionRetryDelay paces the attempts to send to a node of an earlier release.
-const versionRetryDelay = 2 * time.Second
+const (
+	// versionRetryDelay paces the attempts to send to a node of an earlier release.
+	versionRetryDelay = 2 * time.Second
+	// reclassificationInterval is how often a queued move checks whether it has become a repair.
+	reclassificationInterval = 5 * time.Second
+)
 
 // Follower is the recipient of a snapshot.
 type Follower struct {
 	Peer      *peer.Peer
 	ReplicaID uint64
 	Progress  *Progress
-	// IsMember ends the transfer by returning false.
-	IsMember func() bool
+	// GetDescriptor returns the shard's current one. The transfer ends once that lacks the follower.
+	GetDescriptor func() *wire.ShardDescriptor
 }
+
+func (f Follower) isMoveTarget() bool { return f.GetDescriptor().IsMoveTarget(f.ReplicaID) }
 
 // Send waits for a free slot, calls takeSnapshot, and sends the result to follower. It
 // returns nil once that replica has it or no longer needs it.
@@ -31,12 +37,11 @@ func (t *Transfers) Send(follower Follower, takeSnapshot func() (*kv.Snapshot, e
 	remote := follower.Peer
 	follower.Progress.isQueued.Store(true)
 	defer func() { follower.Progress.isQueued.Store(errors.Is(err, errNoFreeSlot)) }()
-	select {
-	case t.outgoingSlots <- struct{}{}:
-		defer func() { <-t.outgoingSlots }()
-	case <-t.config.Scope.Done():
-		return lifecycle.ErrClosed
+	slots, err := t.takeOutgoingSlot(follower)
+	if err != nil {
+		return err
 	}
+	defer func() { <-slots }()
 	snapshot, err := takeSnapshot()
 	if err != nil {
 		return err
@@ -57,6 +62,23 @@ func (t *Transfers) Send(follower Follower, takeSnapshot func() (*kv.Snapshot, e
 	}
 	t.config.SentSnapshots.Inc()
 	return nil
+}
+
+// takeOutgoingSlot returns the channel to which it has added an element. A move becomes a repair if a voter is demoted meanwhile.
+func (t *Transfers) takeOutgoingSlot(follower Follower) (slots chan struct{}, err error) {
+	for {
+		var reclassify <-chan time.Time
+		if slots = t.repairSlots; follower.isMoveTarget() {
+			slots, reclassify = t.moveSlots, time.After(reclassificationInterval)
+		}
+		select {
+		case slots <- struct{}{}:
+			return slots, nil
+		case <-reclassify:
+		case <-t.config.Scope.Done():
+			return nil, lifecycle.ErrClosed
+		}
+	}
 }
 
 func (t *Transfers) sendChunks(follower Follower, channel *transport.Channel, snapshot *kv.Snapshot) (err error) {
@@ -86,7 +108,7 @@ func (t *Transfers) sendChunks(follower Follower, channel *transport.Channel, sn
 			t.pacer.decreaseRate(time.Now())
 		}
 		wasCongested = isCongested
-		limiter := t.pacer.selectLimiter(isCongested)
+		limiter := t.pacer.selectLimiter(isCongested || len(t.repairSlots) > 0 && follower.isMoveTarget())
 		chunk := &wire.SnapshotChunk{Envelope: envelope, TransferId: transferID, Sequence: sequence}
 		if sequence == 0 {
 			chunk.State, chunk.ToReplicaId = snapshot.State(), follower.ReplicaID
@@ -120,7 +142,7 @@ func (t *Transfers) sendChunks(follower Follower, channel *transport.Channel, sn
 }
 
 func (f Follower) checkMembership() error {
-	if !f.IsMember() {
+	if f.GetDescriptor().FindReplica(f.ReplicaID) == nil {
 		return errors.New("the follower was removed from the shard")
 	}
 	return nil

@@ -33,6 +33,16 @@ type refusedMove struct {
 	refusedAt time.Time
 }
 
+func (t *Transfers) classifyTransfer(transfer *incomingTransfer) Purpose {
+	switch {
+	case t.host.HasShardData(transfer.first.State.Shard.ShardId):
+		return ReplacesRows
+	case isMove(transfer.first):
+		return MovesReplica
+	}
+	return RepairsShard
+}
+
 // checkSpace refuses the retries of a move that did not fit at once, because each would fill the disk as far again.
 func (t *Transfers) checkSpace(first *wire.SnapshotChunk, purpose Purpose, chunkBytes int) error {
 	shardID := first.State.Shard.ShardId

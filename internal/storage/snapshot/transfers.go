@@ -4,7 +4,8 @@
 // Invariants:
 //   - A transfer has at most maxWindowCount messages in flight, each with a chunk or a part of one. They are written in order, once each.
 //   - A transfer outlasts a broken connection, and any other failure ends it. Nothing is installed before its last chunk.
-//   - A node has at most maxOutgoingCount and maxIncomingCount transfers, and the outgoing ones share one rate.
+//   - A node has at most maxOutgoingCount and maxIncomingCount repairs, and as many moves. The outgoing ones share one rate.
+//   - A repair never waits for a move's slot, and the moves beside it run at the minimum rate.
 package snapshot
 
 import (
@@ -49,8 +50,8 @@ type Config struct {
 type Host interface {
 	// IsCongested reports whether background work should yield to requests.
 	IsCongested() bool
-	// ClassifyTransfer takes the first message of an incoming transfer.
-	ClassifyTransfer(first *wire.SnapshotChunk) Purpose
+	// HasShardData reports whether a snapshot of shardID would replace stored rows.
+	HasShardData(shardID uint64) bool
 	// CheckSpace returns nil if the disk has room for a chunk of chunkBytes.
 	CheckSpace(chunkBytes int, purpose Purpose) error
 	// InstallSnapshot takes the finished receiver of the transfer that began with first. It may block.
@@ -62,10 +63,10 @@ type Transfers struct {
 	config Config
 	host   Host
 
-	outgoingSlots chan struct{}
-	pacer         *ratePacer
-	latency       latencyMonitor
-	restores      restorePacer
+	repairSlots, moveSlots chan struct{}
+	pacer                  *ratePacer
+	latency                latencyMonitor
+	restores               restorePacer
 	// overdueStepCount is the number of incoming transfers that have waited chunkTimeout for the disk, and still do.
 	overdueStepCount atomic.Int32
 
@@ -81,18 +82,19 @@ type Transfers struct {
 // NewTransfers returns an idle instance. Its goroutines end with config.Scope.
 func NewTransfers(config Config, host Host) *Transfers {
 	return &Transfers{
-		config:        config,
-		host:          host,
-		outgoingSlots: make(chan struct{}, maxOutgoingCount),
-		pacer:         newRatePacer(config.BytesPerSecond),
-		restores:      restorePacer{limiter: NewYieldLimiter(config.BytesPerSecond)},
-		incoming:      make(map[uint64]*incomingTransfer),
-		refusedMoves:  make(map[uint64]refusedMove),
+		config:       config,
+		host:         host,
+		repairSlots:  make(chan struct{}, maxOutgoingCount),
+		moveSlots:    make(chan struct{}, maxOutgoingCount),
+		pacer:        newRatePacer(config.BytesPerSecond),
+		restores:     restorePacer{limiter: NewYieldLimiter(config.BytesPerSecond)},
+		incoming:     make(map[uint64]*incomingTransfer),
+		refusedMoves: make(map[uint64]refusedMove),
 	}
 }
 
 // CountOutgoing returns the number of snapshots that are being sent.
-func (t *Transfers) CountOutgoing() int { return len(t.outgoingSlots) }
+func (t *Transfers) CountOutgoing() int { return len(t.repairSlots) + len(t.moveSlots) }
 
 // HandleReadError takes an error from reading a kv.Snapshot, and stops the node unless the snapshot was only revoked.
 func (t *Transfers) HandleReadError(err error) {
@@ -104,5 +106,5 @@ func (t *Transfers) HandleReadError(err error) {
 func (t *Transfers) isTransferring() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return len(t.outgoingSlots) > 0 || len(t.incoming) > 0
+	return t.CountOutgoing() > 0 || len(t.incoming) > 0
 }
