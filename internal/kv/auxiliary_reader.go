@@ -186,21 +186,21 @@ func (r *auxiliaryReader) readLatestValue(key []byte) (found bool, err error) {
 			return false, err
 		}
 		r.drainCount = drainCount
-		if r.iterator, err = r.view.db.NewIter(newAuxiliaryOptions()); err != nil {
+		if r.iterator, err = r.view.db.NewIter(r.newIteratorOptions()); err != nil {
 			return false, err
 		}
 	}
 	return r.seekValue(key)
 }
 
-// newAuxiliaryOptions spares an absent row the read of a block, which pebble.DB.Get does not in the last level.
-func newAuxiliaryOptions() *pebble.IterOptions {
-	return &pebble.IterOptions{UseL6Filters: true}
+// newIteratorOptions can spare an absent row the read of a block, which pebble.DB.Get does not in the last level.
+func (r *auxiliaryReader) newIteratorOptions() *pebble.IterOptions {
+	return &pebble.IterOptions{UseL6Filters: r.view.usesLastLevelFilters}
 }
 
 func (r *auxiliaryReader) readIteratorValue(key []byte) (found bool, err error) {
 	if r.iterator == nil {
-		if r.iterator, err = r.view.cursor.iterator.Clone(pebble.CloneOptions{IterOptions: newAuxiliaryOptions()}); err != nil {
+		if r.iterator, err = r.view.cursor.iterator.Clone(pebble.CloneOptions{IterOptions: r.newIteratorOptions()}); err != nil {
 			return false, err
 		}
 	}

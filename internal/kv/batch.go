@@ -79,6 +79,7 @@ type applyState struct {
 func (sh *Shard) NewBatch() *Batch {
 	memory := batchMemoryPool.Get().(*batchMemory)
 	rows := view{db: sh.store.db, buffer: sh.buffer, pendingRecords: &memory.records}
+	rows.usesLastLevelFilters = sh.store.engine.UsesLastLevelFilters()
 	b := &Batch{shard: sh, memory: memory, view: rows, state: copyState(sh.State())}
 	b.view.auxiliary = &memory.auxiliary
 	b.view.auxiliary.start(&b.view, sh, sourceLatest, cache.NoFill)
@@ -357,10 +358,10 @@ func (b *Batch) writeRecordExpiry(batch *pebble.Batch) error {
 			}
 		}
 	}
-	return b.shard.store.deleteSegments(batch, b.state.Shard.HashRange, func(current segment) bool {
-		if current.isExpired(watermarkMs) {
-			b.compactedPrefixes = append(b.compactedPrefixes, current.appendPrefix(nil))
-		}
-		return current.isExpired(watermarkMs)
-	})
+	isExpired := func(current segment) bool { return current.isExpired(watermarkMs) }
+	deleted, err := b.shard.store.deleteSegments(batch, b.state.Shard.HashRange, isExpired)
+	for _, current := range deleted {
+		b.compactedPrefixes = append(b.compactedPrefixes, current.appendPrefix(nil))
+	}
+	return err
 }

@@ -5,17 +5,22 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/bits"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kiwave/kvgate/internal/kv/engine"
 	"github.com/kiwave/kvgate/internal/kv/layout"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
 	// purgeCycleHours is the period in which the compactions of purged rows pass over all hashes. Removing one row rewrites a
 	// whole table, so purges wait for the hour of their hash and share that work. See journal/erasure.md.
 	purgeCycleHours = 24
+	erasureMarginMs = 10 * 60 * 1000
 	// maxCompactionRequests bounds the memory of one CompactDeletedData.
 	maxCompactionRequests = 100_000
 )
@@ -32,18 +37,42 @@ func encodePurgeCompactionPrefix(hour uint32) []byte {
 	return binary.BigEndian.AppendUint32([]byte{tablePurgeCompactions}, hour)
 }
 
-// writeCompactionRequests makes Store.CompactDeletedData compact b.compactedPrefixes and b.purgedHashes, also after a restart.
-// A request is local to the store. Its key is unique, so that completing one never removes a later one.
+// writeCompactionRequest makes Store.CompactDeletedData compact the keys of value, which begin at start, also after a restart. The
+// request is local to the store. Its key is unique, so that completing one never removes a later one.
+func writeCompactionRequest(batch *pebble.Batch, keyPrefix []byte, state *wire.ShardState, start, value []byte) error {
+	return batch.Set(appendBigEndian(append(keyPrefix, start...), state.Shard.ShardId, state.AppliedIndex), value, nil)
+}
+
+// writeDueCompaction requests a compaction from lower up to upper in hour.
+func writeDueCompaction(batch *pebble.Batch, hour uint32, state *wire.ShardState, lower, upper []byte) error {
+	return writeCompactionRequest(batch, encodePurgeCompactionPrefix(hour), state, lower, append(appendSized(nil, lower), upper...))
+}
+
+// writeCompactionRequests covers b.compactedPrefixes and b.purgedHashes.
 func (b *Batch) writeCompactionRequests(batch *pebble.Batch) (err error) {
-	writeRequest := func(keyPrefix, compactedPrefix []byte) {
-		key := binary.BigEndian.AppendUint64(append(keyPrefix, compactedPrefix...), b.state.Shard.ShardId)
-		err = errors.Join(err, batch.Set(binary.BigEndian.AppendUint64(key, b.state.AppliedIndex), compactedPrefix, nil))
-	}
 	for _, prefix := range b.compactedPrefixes {
-		writeRequest([]byte{tableCompactions}, prefix)
+		err = errors.Join(err, writeCompactionRequest(batch, []byte{tableCompactions}, b.state, prefix, prefix))
 	}
 	for hash := range b.purgedHashes {
-		writeRequest(encodePurgeCompactionPrefix(getPurgeCompactionHour(hash, b.state.TimeMs)), rowSegment.appendPosition(nil, hash))
+		lower, upper := rowSegment.getBounds(&wire.HashRange{First: hash, Last: hash})
+		err = errors.Join(err, writeDueCompaction(batch, getPurgeCompactionHour(hash, b.state.TimeMs), b.state, lower, upper))
+	}
+	return err
+}
+
+// requestErasure has the stored keys of a shard compacted within a day of timeMs. A replica that is deleted or replaced by a snapshot
+// applies none of the purges that its bytes may be subject to.
+func (s *Store) requestErasure(batch *pebble.Batch, state *wire.ShardState, timeMs uint64) error {
+	segments, err := listSegments(s.db, state.Shard.HashRange)
+	for _, current := range segments {
+		// The margin covers the time until the keys are deleted.
+		hour := getPurgeCompactionHour(state.Shard.HashRange.First, timeMs+erasureMarginMs)
+		if current.isHourly() {
+			// By then the node has compacted that hour for its other shards, so nothing is rewritten twice.
+			hour = max(current.hour+1+uint32(wire.RequestIDRetention/time.Hour)+1, getHour(timeMs+erasureMarginMs)+1)
+		}
+		lower, upper := current.getBounds(state.Shard.HashRange)
+		err = errors.Join(err, writeDueCompaction(batch, hour, state, lower, upper))
 	}
 	return err
 }
@@ -79,9 +108,16 @@ func (s *Store) listCompactionRequests(nowMs uint64) (keys [][]byte, ranges []pe
 		return nil, nil, err
 	}
 	for isValid := iterator.First(); isValid && len(keys) < maxCompactionRequests; isValid = iterator.Next() {
-		prefix := bytes.Clone(iterator.Value())
-		keys = append(keys, bytes.Clone(iterator.Key()))
-		ranges = append(ranges, pebble.KeyRange{Start: prefix, End: layout.GetPrefixEnd(prefix)})
+		key, value := bytes.Clone(iterator.Key()), bytes.Clone(iterator.Value())
+		lower, upper, isValid := cutSized(value)
+		if key[0] == tableCompactions {
+			lower, upper, isValid = value, layout.GetPrefixEnd(value), true
+		}
+		if !isValid {
+			return nil, nil, errors.Join(engine.MarkCorruption(fmt.Errorf("compaction request has invalid value=%x", value)), iterator.Close())
+		}
+		keys = append(keys, key)
+		ranges = append(ranges, pebble.KeyRange{Start: lower, End: upper})
 	}
 	return keys, ranges, iterator.Close()
 }

@@ -50,6 +50,26 @@ func TestPurgeErasesExpiredRow(t *testing.T) {
 	f.requireErasureWithinCycle()
 }
 
+func TestReplicaThatMissesAPurgeErasesItsRows(t *testing.T) {
+	t.Run("moved away", func(t *testing.T) {
+		f := newErasureFixture(t, newPut(erasedKey, "row", secret))
+		// The other half of the table keeps a compaction from dropping it whole.
+		halves := []*fixture{f, f.splitInMiddle()}
+		moved := halves[wire.HashKey([]byte(erasedKey))>>63]
+		requireNoError(t, f.store.DestroyShard(moved.shard, &wire.Tombstone{ShardId: moved.shard.State().Shard.ShardId, ReplicaId: 1}))
+		f.timeMs += hourMs
+		f.requireErasureWithinCycle()
+	})
+	t.Run("replaced by a snapshot", func(t *testing.T) {
+		leader, follower := newErasureFixture(t, newPut(erasedKey, "row", secret)), newErasureFixture(t, newPut(erasedKey, "row", secret))
+		leader.apply(newPurge(erasedKey))
+		requireNoError(t, follower.installChunks(leader.shard.State(), leader.readChunks(1<<20)))
+		follower = follower.crash()
+		follower.timeMs += hourMs
+		follower.requireErasureWithinCycle()
+	})
+}
+
 func TestPurgeErasesRowThatASnapshotHasPinned(t *testing.T) {
 	// A purge of many rows writes a range tombstone.
 	for _, rowCount := range []int{0, 2 * maxPointDeletions} {

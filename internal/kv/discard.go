@@ -65,7 +65,7 @@ func (b *Batch) writeDiscard(batch *pebble.Batch) error {
 		return nil
 	}
 	b.memory.cacheUpdate.DropAllRows()
-	if err := b.shard.store.deleteSegments(batch, b.discard.hashRange, func(segment) bool { return true }); err != nil {
+	if _, err := b.shard.store.deleteSegments(batch, b.discard.hashRange, func(segment) bool { return true }); err != nil {
 		return err
 	}
 	return b.writeOverlay(batch, b.discard.childRows)

@@ -227,7 +227,7 @@ func (r *SnapshotReceiver) ingestTables() error {
 	// An ingestion that overlaps a memtable waits for its flush, uninterruptibly, while it blocks the
 	// commits of all shards.
 	if replaced != nil {
-		if err := r.store.engine.CommitDurably(r.prepareReplacement); err != nil {
+		if err := r.prepareReplacement(replaced); err != nil {
 			return err
 		}
 	}
@@ -244,9 +244,11 @@ func (r *SnapshotReceiver) ingestTables() error {
 	return r.store.engine.Ingest(r.paths)
 }
 
-// prepareReplacement deletes the index cursor of the stored shard, because the snapshot's keys have no expiry requests.
-func (r *SnapshotReceiver) prepareReplacement(batch *pebble.Batch) error {
-	return batch.Delete(encodeIndexCursorKey(r.state.Shard.ShardId), nil)
+// prepareReplacement flushes. It also deletes the shard's index cursor, because the snapshot's keys have no expiry requests.
+func (r *SnapshotReceiver) prepareReplacement(replaced *wire.ShardState) error {
+	return r.store.engine.CommitDurably(func(batch *pebble.Batch) error {
+		return errors.Join(batch.Delete(encodeIndexCursorKey(r.state.Shard.ShardId), nil), r.store.requestErasure(batch, replaced, r.state.TimeMs))
+	})
 }
 
 // checkRangeUnchanged requires ingestionSlot. It makes the deletion of an overlapping shard durable,

@@ -13,6 +13,11 @@ import (
 // listSegments returns, in key order, the segments that have a key in hashRange. It discovers the
 // hours on disk, so the result does not depend on the retention that wrote them.
 func listSegments(reader pebble.Reader, hashRange *wire.HashRange) (segments []segment, err error) {
+	return listLeadingSegments(reader, hashRange, func(segment) bool { return true })
+}
+
+// listLeadingSegments is listSegments, but leaves each table at the first segment for which isSelected is false.
+func listLeadingSegments(reader pebble.Reader, hashRange *wire.HashRange, isSelected func(segment) bool) (segments []segment, err error) {
 	iterator, err := reader.NewIter(nil)
 	if err != nil {
 		return nil, err
@@ -22,6 +27,10 @@ func listSegments(reader pebble.Reader, hashRange *wire.HashRange) (segments []s
 		key, err := decodeDataKey(iterator.Key())
 		if err != nil {
 			return nil, engine.MarkCorruption(err)
+		}
+		if !isSelected(key.segment) {
+			next = []byte{key.segment.table + 1}
+			continue
 		}
 		if key.position < hashRange.First {
 			next = key.segment.appendPosition(nil, hashRange.First)
@@ -35,20 +44,12 @@ func listSegments(reader pebble.Reader, hashRange *wire.HashRange) (segments []s
 	return segments, nil
 }
 
-// deleteSegments adds to batch a range deletion, limited to hashRange, for each selected segment.
-func (s *Store) deleteSegments(batch *pebble.Batch, hashRange *wire.HashRange, isSelected func(segment) bool) error {
-	segments, err := listSegments(s.db, hashRange)
-	if err != nil {
-		return err
-	}
+// deleteSegments adds to batch a range deletion, limited to hashRange, for each result of listLeadingSegments, and returns those.
+func (s *Store) deleteSegments(batch *pebble.Batch, hashRange *wire.HashRange, isSelected func(segment) bool) ([]segment, error) {
+	segments, err := listLeadingSegments(s.db, hashRange, isSelected)
 	for _, current := range segments {
-		if !isSelected(current) {
-			continue
-		}
 		lower, upper := current.getBounds(hashRange)
-		if err := batch.DeleteRange(lower, upper, nil); err != nil {
-			return err
-		}
+		err = errors.Join(err, batch.DeleteRange(lower, upper, nil))
 	}
-	return nil
+	return segments, err
 }

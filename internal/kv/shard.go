@@ -119,14 +119,16 @@ func (s *Store) DestroyShard(shard *Shard, tombstone *wire.Tombstone) error {
 }
 
 func (s *Store) deleteShard(batch *pebble.Batch, shard *Shard) error {
-	descriptor := shard.State().Shard
+	state := shard.State()
+	descriptor := state.Shard
 	if err := batch.Delete(encodeStateKey(descriptor.ShardId), nil); err != nil {
 		return err
 	}
-	if err := deleteExpiryRequests(batch, descriptor.ShardId); err != nil {
+	if err := errors.Join(deleteExpiryRequests(batch, descriptor.ShardId), s.requestErasure(batch, state, state.TimeMs)); err != nil {
 		return err
 	}
-	return s.deleteSegments(batch, descriptor.HashRange, func(segment) bool { return true })
+	_, err := s.deleteSegments(batch, descriptor.HashRange, func(segment) bool { return true })
+	return err
 }
 
 // ErrRangeConflict means that a shard overlaps a stored one, which has yet to apply a split or to be

@@ -2,22 +2,33 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kiwave/kvgate/internal/background"
+	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/kv/engine"
 	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// checksumStepBytes is how much Checksum reads between checks of its context.
-const checksumStepBytes = 1 << 20
+const (
+	// checksumStepBytes is how much Checksum reads between two pauses.
+	checksumStepBytes = 256 << 10
+	// checksumPauseFactor is the pause as a multiple of the step's duration. An eighth of a core reads 1 TB a day several times over.
+	checksumPauseFactor = 7
+	// maxChecksumPause keeps one slow step from holding the snapshot for long.
+	maxChecksumPause = 100 * time.Millisecond
+	// unpacedChecksumSteps lets a small shard finish at once.
+	unpacedChecksumSteps = 64
+)
 
 // A Snapshot is a shard's content at one applied index. One goroutine at a time may use it. Any read
 // can fail with ErrSnapshotRevoked.
@@ -100,15 +111,16 @@ func (s *Snapshot) Checksum(ctx context.Context) (uint64, error) {
 	if err := addStateToChecksum(digest, s.state); err != nil {
 		return 0, err
 	}
-	for position := (snapshotPosition{}); !position.isStarted || len(position.segments) > 0; {
-		if err := ctx.Err(); err != nil {
-			return 0, err
-		}
+	for position, stepCount := (snapshotPosition{}), 0; !position.isStarted || len(position.segments) > 0; stepCount++ {
+		startedAt := time.Now()
 		err := s.visitEntries(&position, checksumStepBytes, func(key, value []byte) error {
 			s.slice.YieldIfUsedUp()
 			return addEntryToChecksum(digest, key, value)
 		})
-		if err != nil {
+		if err == nil && stepCount >= unpacedChecksumSteps {
+			contexttime.Sleep(ctx, min(checksumPauseFactor*time.Since(startedAt), maxChecksumPause))
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return 0, err
 		}
 	}

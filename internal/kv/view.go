@@ -16,6 +16,8 @@ import (
 type view struct {
 	db     pebble.Reader
 	cursor storedCursor
+	// usesLastLevelFilters spares an absent key the read of a block. Most record checks and many gets find nothing.
+	usesLastLevelFilters bool
 	// buffer is nil outside a Batch, whose iterator is valid while the buffer's counter equals drainCount. Other
 	// views follow a drain of what they read.
 	buffer        *engine.WriteBuffer
@@ -48,8 +50,7 @@ func (v *view) openIterator() (*pebble.Iterator, error) {
 	if v.cursor.iterator != nil {
 		return v.cursor.iterator, nil
 	}
-	// Most record checks and many gets find nothing, so the last level's filters are worth their cache.
-	iterator, err := v.db.NewIter(&pebble.IterOptions{UseL6Filters: true, SkipPoint: v.cursor.observeKey})
+	iterator, err := v.db.NewIter(&pebble.IterOptions{UseL6Filters: v.usesLastLevelFilters, SkipPoint: v.cursor.observeKey})
 	v.cursor.iterator = iterator
 	return iterator, err
 }

@@ -128,9 +128,24 @@ func (n *Node) runDeletedDataCompaction() {
 		for _, member := range n.replicas.GetTable().ByHash {
 			nowMs = max(nowMs, member.GetState().GetTimeMs())
 		}
+		if isCompactionStaggered(n.config.Zone, nowMs) {
+			continue
+		}
 		// A failed store stops the node by itself, and the next pass repeats the work.
 		if err := n.store.CompactDeletedData(n.scope.Context(), nowMs); err != nil && !n.scope.IsStopped() {
 			n.logger.Warn("compacting expired request records and purged partitions failed", "error", err)
 		}
 	}
+}
+
+// isCompactionStaggered reports whether a node of zone leaves the compactions that are due at the full hour for later. Each zone has
+// its own start in the first half of the hour, so the replicas of a shard rarely compact together.
+func isCompactionStaggered(zone string, nowMs uint64) bool {
+	const startCount, startInterval = 8, 4 * time.Minute
+	// Names that differ only in their last character, as those of zones do, get different starts.
+	var index uint64
+	for _, character := range []byte(zone) {
+		index += uint64(character)
+	}
+	return nowMs%uint64(time.Hour.Milliseconds()) < index%startCount*uint64(startInterval.Milliseconds())
 }

@@ -50,7 +50,7 @@ var dataPathMutations = []dataPathMutation{
 	}}},
 	{"install_snapshot_without_drain", kvPackage, "TestBufferedWriteDoesNotOverwriteInstalledSnapshot", "stale row", []substitution{
 		{"internal/kv/receiver.go", "r.store.engine.DrainBuffers()", "error(nil)"},
-		{"internal/kv/receiver.go", "r.store.engine.CommitDurably(r.prepareReplacement)", "error(nil)"},
+		{"internal/kv/receiver.go", "r.prepareReplacement(replaced)", "error(nil)"},
 	}},
 	{"delete_expired_rows_without_drain", kvPackage, "TestExpiredRowIsDeletedOnlyAfterTheStateThatExpiresIt", "early deletion", []substitution{{
 		"internal/kv/expiry.go", "sh.buffer.Drain()", "error(nil)",

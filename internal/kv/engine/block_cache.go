@@ -13,7 +13,7 @@ import (
 // one block. So a shard has at least half the size of a memtable, which no table exceeds, whatever the
 // number of CPUs.
 func newBlockCache(options Options) *pebble.Cache {
-	sizeBytes := options.CacheBytes - options.GetRowCacheBytes() - options.getWriteBufferBytes()
+	sizeBytes := options.getBlockCacheBytes()
 	shardCount := min(4*runtime.GOMAXPROCS(0), int(sizeBytes/(options.getMemTableBytes()/2)))
 	return newCacheWithShards(sizeBytes, max(shardCount, 1))
 }

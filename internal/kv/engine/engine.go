@@ -95,6 +95,7 @@ func Open(directory string, options Options) (*Engine, error) {
 	if err := rewriteManifests(e.fs, directory); err != nil {
 		return nil, fmt.Errorf("rewrite the manifests: %w", err)
 	}
+	e.pressure.level0.filters = newFilterBudget(options)
 	e.pacer = newPacer(e.pressure, options.CPUCount)
 	e.pacer.countGCPauses = options.CountGCPauses
 	scheduler := newCompactionScheduler(e.health)

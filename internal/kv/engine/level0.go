@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,6 +27,9 @@ type level0Gauge struct {
 	shape                 level0Shape
 	// chainKeys passes the first key of a chain with too many sublevels to compactChains.
 	chainKeys chan []byte
+	// filters shares the listing of the tables. isOutdated requests one although level 0 is unchanged.
+	filters    *filterBudget
+	isOutdated atomic.Bool
 }
 
 type level0Shape struct {
@@ -37,12 +41,13 @@ type level0Shape struct {
 
 // countOverlaps lists the tables only if level 0 has changed since the previous call.
 func (g *level0Gauge) countOverlaps(db *pebble.DB, level0 *pebble.LevelMetrics) (int64, error) {
-	if level0.TablesCount != g.tableCount || level0.TablesSize != g.sizeBytes {
+	if g.isOutdated.Swap(false) || level0.TablesCount != g.tableCount || level0.TablesSize != g.sizeBytes {
 		levels, err := db.SSTables()
 		if err != nil {
 			return g.shape.overlapCount, err
 		}
 		g.tableCount, g.sizeBytes, g.shape = level0.TablesCount, level0.TablesSize, computeLevel0Shape(levels[0])
+		g.filters.observeTables(levels)
 	}
 	if int64(level0.Sublevels) > g.shape.overlapCount+maxExcessSublevels {
 		select {
