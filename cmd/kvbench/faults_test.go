@@ -117,6 +117,18 @@ func TestFaultsAndFailoverOnGivenCluster(t *testing.T) {
 	}
 }
 
+func TestLargeDataReportsBothSizes(t *testing.T) {
+	skipWithoutProcesses(t)
+	const parameters = "kind: large-data\nlarge_data: {max_settle_time: 0s, puts: 100, expiring_rows: 100, ttl: 2s}"
+	fields := runForReport(t, smallScenario+parameters, "--rate", "5", "--duration", "500ms")
+	for name, expectedUsers := range map[string]float64{"small": 1, "large": 5} {
+		figures, _ := fields[name].(map[string]any)
+		if seconds, _ := figures["expiry_seconds"].(float64); seconds <= 0 || figures["users"] != expectedUsers {
+			t.Errorf("%s=%v, expected a positive expiry_seconds and users=%v", name, figures, expectedUsers)
+		}
+	}
+}
+
 func TestRebuildReportsBothRates(t *testing.T) {
 	skipWithoutProcesses(t)
 	fields := runForReport(t, smallScenario+"kind: rebuild", "--rate", "5")

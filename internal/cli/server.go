@@ -171,7 +171,7 @@ func waitForClose(timeout time.Duration, closeNode func() error) error {
 func newStorageCommand() *cobra.Command {
 	flags := serverFlags{drainTimeout: defaultDrainTimeout}
 	var config node.StorageConfig
-	cacheSize := byteSize(defaultCacheBytes)
+	cacheSize, memTableSize := byteSize(defaultCacheBytes), byteSize(128<<20)
 	var witnessDirectory string
 	command := &cobra.Command{
 		Use:   "storage --data-dir DIRECTORY",
@@ -195,6 +195,7 @@ func newStorageCommand() *cobra.Command {
 			}
 			config.Name, config.Address, config.Seeds, config.CacheBytes = flags.name, flags.advertise, flags.seeds, int64(cacheSize)
 			config.ListenAddress, config.AdminAddress, config.Credentials = flags.listen, flags.adminListen, flags.credentials
+			config.MemTableBytes = int64(memTableSize)
 			config.Admission.Disabled = flags.disableOverloadProtection
 			return flags.runServer(command, func(logger *slog.Logger) (server, error) {
 				config.CPUCount, config.ReadCPUTime = runtimetuning.TuneStorage(config.CacheBytes), runtimetuning.ReadProcessCPUTime
@@ -215,6 +216,8 @@ func newStorageCommand() *cobra.Command {
 	command.Flags().StringVar(&config.Zone, "zone", "default", "failure domain; a shard's replicas are placed in different zones")
 	command.Flags().StringVar(&config.DataDir, "data-dir", "", "directory of the node's data, created if missing (required)")
 	command.Flags().Var(&cacheSize, "cache-size", "memory for cached data")
+	command.Flags().Var(&memTableSize, "memtable-size", "upper limit of a memtable; a low one gives small data the levels of large data")
+	command.Flags().BoolVar(&config.UsesZstandard, "zstandard", false, "compress most data better, for slower uncached reads")
 	registerWitnessFlag(command, &witnessDirectory)
 	return command
 }

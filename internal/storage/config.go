@@ -32,6 +32,9 @@ type Config struct {
 
 	// CacheBytes is the state machine's memory budget.
 	CacheBytes int64
+	// MemTableBytes and UsesZstandard are those of kv.Options.
+	MemTableBytes int64
+	UsesZstandard bool
 	// LogSegmentBytes and LogRetainBytes size the Raft log. A follower that falls further behind
 	// than LogRetainBytes needs a snapshot. Their defaults follow the size of the file system.
 	LogSegmentBytes int64

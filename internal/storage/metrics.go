@@ -46,6 +46,7 @@ func newMetrics() *metrics {
 	m.intentWaits = newCounter("intent_waits", "Operations that waited for a prepared Redis pipeline.")
 	m.recoveredIntents = newCounter("recovered_intents", "Prepared Redis programs that a leader tried to end without their sidecar.")
 	m.replicas.Elections = newCounter("elections_won", "Leaderships that this node's replicas have started.")
+	m.replicas.ExpiredKeys = newCounter("expired_keys", "Expired rows and request records that the sweep has found and deleted.")
 	m.snapshotsSent = newCounter("snapshots_sent", "Snapshots sent completely.")
 	m.replicas.SnapshotsInstalled = newCounter("snapshots_installed", "Snapshots installed.")
 	m.snapshotBytes = newCounter("snapshot_sent_bytes", "Snapshot data sent to repair or move replicas.")

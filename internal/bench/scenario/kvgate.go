@@ -58,7 +58,14 @@ func onKvgateThrough(experiment experiment, dial dialFunc) func(context.Context,
 		if bed.acceptPartition, _, err = bed.separateShards(ctx); err != nil {
 			return nil, err
 		}
-		return bed.runExperiment(ctx, experiment)
+		manifest, err := localcluster.ReadManifest(cluster.manifestPath)
+		if err != nil {
+			return nil, err
+		}
+		return bed.runExperiment(ctx, func(ctx context.Context, bed *testbed) (report.Report, error) {
+			defer startTableEviction(ctx, manifest, env.spec.Cluster.EvictTablesEvery)()
+			return experiment(ctx, bed)
+		})
 	}
 }
 

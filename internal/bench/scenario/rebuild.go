@@ -74,22 +74,36 @@ type transferSample struct {
 	sentBytes, senderCPUSeconds, receiverCPUSeconds float64
 }
 
-// runRebuild empties the last storage node twice: without load, and under it.
-func runRebuild(ctx context.Context, bed *testbed) (_ report.Report, err error) {
-	r := &rebuildRun{testbed: bed}
+// newRebuildRun selects the last storage node as the victim.
+func newRebuildRun(bed *testbed) (r *rebuildRun, err error) {
+	r = &rebuildRun{testbed: bed}
 	if r.processes, err = bed.cluster.getProcesses(); err != nil {
 		return nil, err
 	}
 	if r.monitor, err = newFleetMonitor(r.processes.Manifest(), nil); err != nil {
 		return nil, err
 	}
-	defer r.monitor.close()
 	r.senders = r.monitor.storage[:len(r.monitor.storage)-1]
 	r.victim = r.monitor.storage[len(r.senders)]
 	if r.nodes, err = fault.NewCluster(r.processes, ""); err != nil {
+		r.monitor.close()
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, r.nodes.Close()) }()
+	return r, nil
+}
+
+func (r *rebuildRun) close() error {
+	r.monitor.close()
+	return r.nodes.Close()
+}
+
+// runRebuild empties the last storage node twice: without load, and under it.
+func runRebuild(ctx context.Context, bed *testbed) (_ report.Report, err error) {
+	r, err := newRebuildRun(bed)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.close()) }()
 
 	result := &rebuildReport{}
 	if err := r.emptyVictim(ctx); err != nil {

@@ -8,6 +8,8 @@ import (
 	"runtime/pprof"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/kiwave/kvgate/internal/localcluster"
 )
 
 // cpuTimes holds user plus system CPU seconds by PID. It omits processes that cannot be read.
@@ -61,7 +63,7 @@ func startCPUProfile(path string) (stop func() error, err error) {
 // checkDataSize refuses a workload that must exceed the storage nodes' memory but does not.
 func checkDataSize(spec *Spec) error {
 	ratio := spec.Workload.MinDataToMemoryRatio
-	if ratio == 0 {
+	if ratio == 0 || spec.Cluster.EvictTablesEvery > 0 {
 		return nil
 	}
 	memoryMiB := spec.Cluster.StorageMemoryMiB
@@ -92,4 +94,28 @@ func readMachineMemoryMiB() (int64, error) {
 		return 0, errors.New("/proc/meminfo has no MemTotal")
 	}
 	return int64(*info.MemTotalBytes >> 20), nil
+}
+
+// processUsage counts from the start of a process. Reads and writes are those that reach the disk.
+type processUsage struct {
+	cpuSeconds, readBytes, writtenBytes, peakResidentBytes float64
+}
+
+// readMeanUsage returns NaN for every figure if a process cannot be read.
+func readMeanUsage(nodes []localcluster.NodeInfo) (mean processUsage) {
+	share := 1 / float64(len(nodes))
+	for _, node := range nodes {
+		process, err := procfs.NewProc(node.PID)
+		stat, statErr := process.Stat()
+		counters, countersErr := process.IO()
+		status, statusErr := process.NewStatus()
+		if errors.Join(err, statErr, countersErr, statusErr) != nil {
+			return processUsage{math.NaN(), math.NaN(), math.NaN(), math.NaN()}
+		}
+		mean.cpuSeconds += share * stat.CPUTime()
+		mean.readBytes += share * float64(counters.ReadBytes)
+		mean.writtenBytes += share * float64(counters.WriteBytes)
+		mean.peakResidentBytes += share * float64(status.VmHWM)
+	}
+	return mean
 }

@@ -32,6 +32,7 @@ var kinds = map[string]func(context.Context, *environment) (report.Report, error
 	"history":     onKvgate(recordHistory),
 	"failover":    onKvgate(runFailover),
 	"rebuild":     onKvgate(runRebuild),
+	"large-data":  runLargeData,
 	"soak":        onKvgate(runSoak),
 }
 

@@ -60,6 +60,8 @@ type Spec struct {
 	Width *width.Spec `yaml:"width,omitempty"`
 	// Distributed is nil unless the kind is distributed.
 	Distributed *DistributedSpec `yaml:"distributed,omitempty"`
+	// LargeData is nil unless the kind is large-data.
+	LargeData *LargeDataSpec `yaml:"large_data,omitempty"`
 	// Soak is nil unless the kind is soak.
 	Soak *SoakSpec `yaml:"soak,omitempty"`
 	// Burst is nil unless the kind is burst.
@@ -78,18 +80,19 @@ type ScaleSpec struct {
 // ClusterSpec is the cluster that a run starts.
 type ClusterSpec struct {
 	// Sidecars share the CPUs of the gateways.
-	Sidecars         int      `yaml:"sidecars,omitempty" range:"0,1000"`
-	Storage          int      `yaml:"storage" range:"3,1000"`
-	Gateways         int      `yaml:"gateways" range:"1,1000"`
-	Shards           int      `yaml:"shards" range:"0,65536"`
-	Secure           bool     `yaml:"secure"`
-	StorageArgs      []string `yaml:"storage_args"`
-	GatewayArgs      []string `yaml:"gateway_args"`
-	SidecarArgs      []string `yaml:"sidecar_args,omitempty"`
-	StorageEnv       []string `yaml:"storage_env"`
-	GatewayEnv       []string `yaml:"gateway_env"`
-	CPUs             CPUSpec  `yaml:"cpus"`
-	StorageMemoryMiB int64    `yaml:"storage_memory_mib" range:"0,1000000000"`
+	Sidecars         int           `yaml:"sidecars,omitempty" range:"0,1000"`
+	Storage          int           `yaml:"storage" range:"3,1000"`
+	Gateways         int           `yaml:"gateways" range:"1,1000"`
+	Shards           int           `yaml:"shards" range:"0,65536"`
+	Secure           bool          `yaml:"secure"`
+	StorageArgs      []string      `yaml:"storage_args"`
+	GatewayArgs      []string      `yaml:"gateway_args"`
+	SidecarArgs      []string      `yaml:"sidecar_args,omitempty"`
+	StorageEnv       []string      `yaml:"storage_env"`
+	GatewayEnv       []string      `yaml:"gateway_env"`
+	CPUs             CPUSpec       `yaml:"cpus"`
+	StorageMemoryMiB int64         `yaml:"storage_memory_mib" range:"0,1000000000"`
+	EvictTablesEvery time.Duration `yaml:"evict_tables_every" range:"0s,1h"`
 }
 
 // WorkloadSpec is the workload key of a scenario: a name, a path or an inline workload.
@@ -153,6 +156,9 @@ func (s *Spec) Validate() error {
 	}
 	if _, exists := kinds[s.Kind]; !exists {
 		errs = append(errs, fmt.Errorf("kind=%q must be one of %s", s.Kind, strings.Join(slices.Sorted(maps.Keys(kinds)), ", ")))
+	}
+	if s.Cluster.EvictTablesEvery > 0 && !canEvictFiles {
+		errs = append(errs, fmt.Errorf("cluster.evict_tables_every=%s needs Linux", s.Cluster.EvictTablesEvery))
 	}
 	errs = append(errs, validateSubmission(s.Submission))
 	if longest := max(s.Duration, s.Warmup, s.Search.StepDuration); longest/s.Interval > maxIntervalCount {

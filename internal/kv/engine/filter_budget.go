@@ -13,7 +13,7 @@ const (
 	maxFilterBits = 10
 )
 
-// A filterBudget keeps the Bloom filters that reads use within half of the block cache. A table's filter is one block of up to
+// A filterBudget keeps the Bloom filters that reads use within a quarter of the block cache. A table's filter is one block of up to
 // megabytes, so reading it costs far more than the data block that it may save (journal/cold-reads.md).
 //
 // The upper levels come first, because each of their filters saves as many reads with fewer bytes. The last level's filters are
@@ -26,7 +26,7 @@ type filterBudget struct {
 }
 
 func newFilterBudget(options Options) *filterBudget {
-	budget := &filterBudget{budgetBits: 8 * uint64(max(options.getBlockCacheBytes()-2*options.getMemTableBytes(), 0)/2)}
+	budget := &filterBudget{budgetBits: 8 * uint64(max(options.getBlockCacheBytes()-2*options.getMemTableBytes(), 0)/4)}
 	budget.divideBudget([levelCount]uint64{})
 	return budget
 }

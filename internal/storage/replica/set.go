@@ -41,7 +41,7 @@ type Config struct {
 
 // Metrics counts the work of all replicas.
 type Metrics struct {
-	Proposals, AppliedEntries, Elections, SnapshotsInstalled prometheus.Counter
+	Proposals, AppliedEntries, Elections, SnapshotsInstalled, ExpiredKeys prometheus.Counter
 }
 
 // Host is what replicas need to know of their node. None of its methods blocks.

@@ -30,6 +30,8 @@ cluster:
   # The memory limit of all storage nodes together, page cache included. kvbench does not impose it;
   # it only compares it with the workload's min_data_to_memory_ratio. 0 means the machine's memory.
   storage_memory_mib: 0
+  # Above 0s, kvbench drops the storage nodes' tables from the page cache this often after the preload, in place of that limit.
+  evict_tables_every: 0s
 
 clients: 4
 tenants: 4

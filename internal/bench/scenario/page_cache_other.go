@@ -1,0 +1,7 @@
+//go:build !linux
+
+package scenario
+
+const canEvictFiles = false
+
+func evictFile(string) {}
