@@ -44,11 +44,13 @@ type Shard struct {
 	// applyBuffers belongs to the apply goroutine.
 	applyBuffers cache.Buffers
 	valueChanges valueChanges
+	changes      changeIndex
 }
 
 func (s *Store) newShard(state *wire.ShardState) *Shard {
 	shard := &Shard{store: s, cache: s.rowCache.NewShard(), buffer: s.engine.NewWriteBuffer()}
 	shard.valueChanges.initialIndex = state.AppliedIndex
+	shard.changes.initialVersion = state.LastChangeVersion
 	// A part of the next entry may be committed already.
 	shard.recentRecords.floorIndex = state.AppliedIndex + 1
 	shard.hashHeaderNamespaces.Store(state.HashHeaderNamespaces)
