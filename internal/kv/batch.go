@@ -369,8 +369,12 @@ func (b *Batch) writeRecordExpiry(batch *pebble.Batch) error {
 			}
 		}
 	}
-	isExpired := func(current segment) bool { return current.isExpired(watermarkMs) }
-	deleted, err := b.shard.store.deleteSegments(batch, b.state.Shard.HashRange, isExpired)
+	return b.deleteHours(batch, func(current segment) bool { return current.isExpired(watermarkMs) })
+}
+
+// deleteHours deletes the leading hours of each table for which isSelected is true, and requests their compaction.
+func (b *Batch) deleteHours(batch *pebble.Batch, isSelected func(segment) bool) error {
+	deleted, err := b.shard.store.deleteSegments(batch, b.state.Shard.HashRange, isSelected)
 	for _, current := range deleted {
 		b.compactedPrefixes = append(b.compactedPrefixes, current.appendPrefix(nil))
 	}

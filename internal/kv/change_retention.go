@@ -99,13 +99,7 @@ func (b *Batch) writeChangeTrim(batch *pebble.Batch) error {
 	if b.firstKeptChangeHour == 0 {
 		return nil
 	}
-	return b.shard.store.deleteSegments(batch, b.state.Shard.HashRange, func(current segment) bool {
-		isTrimmed := current.table == tableChanges && current.hour < b.firstKeptChangeHour
-		if isTrimmed {
-			b.compactedPrefixes = append(b.compactedPrefixes, current.appendPrefix(nil))
-		}
-		return isTrimmed
-	})
+	return b.deleteHours(batch, func(current segment) bool { return current.table == tableChanges && current.hour < b.firstKeptChangeHour })
 }
 
 // halveChangeSizes precedes a split, after which the sizes are estimates.

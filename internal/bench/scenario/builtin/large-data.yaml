@@ -2,7 +2,7 @@
 extends: steady
 kind: large-data
 # About 2 GB a node. With these memtables it has the levels of 1 TB with memtables of 128 MiB.
-workload: {extends: chat, users: 32000, sessions: {ttl: 24h}}
+workload: {extends: chat, users: 24000, sessions: {ttl: 24h}}
 scale: {users_cpus: 0}
 rate: 400
 warmup: 10s
