@@ -39,7 +39,7 @@ type SidecarConfig struct {
 	RedisAddress, HTTPAddress, AdminAddress string
 	// Passwords, if not nil, is what clients of the Redis and HTTP ports must present.
 	Passwords *sidecar.Passwords
-	// Redis tunes the Redis protocol. StartSidecar sets its Logger, CheckPassword and budgets.
+	// Redis tunes the Redis protocol. StartSidecar sets its Logger, Changes, CheckPassword and budgets.
 	Redis      resp.Options
 	Network    transport.Network
 	Logger     *slog.Logger
@@ -100,6 +100,7 @@ func (s *Sidecar) startRedis(config SidecarConfig) error {
 	}
 	options := config.Redis
 	options.Logger = s.logger
+	options.Changes = s.upstream
 	options.RequestPool, options.ResponsePool = quota.NewPool(redisRequestBudgetBytes), quota.NewPool(redisResponseBudgetBytes)
 	if config.Passwords != nil {
 		options.CheckPassword = func(password []byte) bool { return config.Passwords.Check(password, time.Now()) }

@@ -201,3 +201,14 @@ func SelectWorkerShare(text string, number, count int) (string, error) {
 	}
 	return cursor.Encode(), nil
 }
+
+// RewindPartitionCursor returns the cursor of one partition that follows its change with version, for a page that ends there.
+func RewindPartitionCursor(text string, version uint64) (string, error) {
+	cursor, err := ParseChangeCursor(text)
+	if err != nil {
+		return "", err
+	}
+	cursor.Positions[0].Version = version
+	cursor.IsBehind = true
+	return cursor.Encode(), nil
+}

@@ -15,6 +15,7 @@ func TestPackages(t *testing.T) {
 	// These tests compare replies, which a refusal on a busy machine would change.
 	unprotected := []string{"--unsafe-disable-overload-protection"}
 	f := startFixture(t, localcluster.Options{StorageArgs: unprotected, GatewayArgs: unprotected, SidecarCount: 2, SidecarArgs: []string{"--timeout", "60s"}})
+	f.enableFeed(t)
 	sidecarVariable := "KVGATE_URL=" + f.sidecarURLs[0]
 	t.Run("python", func(t *testing.T) {
 		t.Parallel()
@@ -23,7 +24,7 @@ func TestPackages(t *testing.T) {
 	t.Run("node", func(t *testing.T) {
 		t.Parallel()
 		findPath(t, "clients/node/node_modules")
-		runProgram(t, []string{sidecarVariable}, "node", "--test", "clients/node/test/client.test.js")
+		runProgram(t, []string{sidecarVariable}, "node", "--test", "clients/node/test/client.test.js", "clients/node/test/changes.test.js")
 		runProgram(t, []string{"KVGATE_URL=" + f.sidecarURLs[1]}, "node", "--test", "clients/node/test/burst.test.js")
 	})
 }

@@ -63,6 +63,7 @@ func installPythonPackage(t *testing.T) []string {
 }
 
 type fixture struct {
+	binary      string
 	cluster     *localcluster.Cluster
 	db          *client.Client
 	seeds       []string
@@ -77,7 +78,7 @@ func startFixture(t *testing.T, options localcluster.Options) *fixture {
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
 	manifest := cluster.Manifest()
-	f := &fixture{cluster: cluster, seeds: manifest.Addresses(localcluster.RoleGateway)}
+	f := &fixture{binary: binary, cluster: cluster, seeds: manifest.Addresses(localcluster.RoleGateway)}
 	for _, node := range manifest.Nodes {
 		if node.Role == localcluster.RoleSidecar {
 			f.sidecarURLs = append(f.sidecarURLs, "redis://"+node.RedisAddress)
@@ -91,6 +92,10 @@ func startFixture(t *testing.T, options localcluster.Options) *fixture {
 		requireNoError(t, err)
 	}
 	return f
+}
+
+func (f *fixture) enableFeed(t *testing.T) {
+	runProgram(t, []string{"KVGATE_CLUSTER=" + f.cluster.ManifestPath()}, f.binary, "namespace", "enable-feed", "default")
 }
 
 // httpBackend sends requests to its processes in rotation.

@@ -1,8 +1,10 @@
 import { clearTimeout, setTimeout } from "node:timers";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Command, Redis } from "ioredis";
 
 import { getAction } from "./action.js";
+import { Follower, READ_TIMEOUT_MS } from "./changes.js";
 import { DeadlineExceededError, KvgateError, OutcomeUnknownError, UnavailableError } from "./errors.js";
 import { iterateRounds } from "./order.js";
 import { getRequests } from "./stage.js";
@@ -85,6 +87,27 @@ class Connection {
       this.redis.stream.uncork();
     });
   }
+
+  /**
+   * Returns the reply to command or an Error, at the latest after timeoutMs or once signal aborts.
+   * @param {import("./stage.js").Command} command
+   * @param {number} timeoutMs
+   * @param {AbortSignal} signal
+   */
+  async fetchReply(command, timeoutMs, signal) {
+    /** @type {() => void} */
+    let interrupt = () => {};
+    const interruption = new Promise((resolve) => {
+      interrupt = () => resolve(new DeadlineExceededError("TIMEOUT the sidecar did not answer in time"));
+    });
+    const timer = setTimeout(interrupt, timeoutMs);
+    signal.addEventListener("abort", interrupt);
+    const fetching = this.connectError.then(async (error) => error ?? (await this.fetchReplies([command]))[0]);
+    const reply = await Promise.race([fetching, interruption]);
+    clearTimeout(timer);
+    signal.removeEventListener("abort", interrupt);
+    return convertConnectionLimit(reply) ?? reply;
+  }
 }
 
 /** A client for the kvgate sidecar. Routing, batching and retries happen in the sidecar. */
@@ -92,6 +115,8 @@ export class Client {
   #options;
   /** @type {Set<Connection>} */
   #connections = new Set();
+  /** @type {Set<() => void>} Each ends a followChanges loop. */
+  #followerClosers = new Set();
 
   /** @param {string} [url] @param {ClientOptions} [options] */
   constructor(url = "redis://127.0.0.1:6379", options = {}) {
@@ -113,8 +138,47 @@ export class Client {
     if (error) throw error;
   }
 
+  /**
+   * Yields the changes of key's partition after cursor, through overloads and outages, on a connection of its own.
+   * It throws a CursorError in place of a gap, and returns once signal aborts or the client is closed.
+   * @param {import("./stage.js").Key} key
+   * @param {string} cursor
+   * @param {{signal?: AbortSignal}} [options]
+   * @returns {AsyncGenerator<import("./changes.js").ChangePage, void>}
+   */
+  async *followChanges(key, cursor, { signal } = {}) {
+    const follower = new Follower(key, cursor);
+    const controller = new globalThis.AbortController();
+    /** @type {Connection | undefined} */
+    let connection;
+    const closeFollower = () => {
+      controller.abort();
+      connection?.redis.disconnect();
+    };
+    this.#followerClosers.add(closeFollower);
+    signal?.addEventListener("abort", closeFollower);
+    try {
+      while (!controller.signal.aborted && !signal?.aborted) {
+        connection ??= new Connection({ ...this.#options, commandTimeout: undefined, socketTimeout: undefined });
+        const reply = await connection.fetchReply(follower.buildCommand(), READ_TIMEOUT_MS, controller.signal);
+        if (reply instanceof Error) {
+          connection.redis.disconnect();
+          connection = undefined;
+          await sleep(follower.recordFailure(reply), undefined, { signal: controller.signal }).catch(() => {});
+        } else {
+          yield follower.recordReply(reply);
+        }
+      }
+    } finally {
+      closeFollower();
+      this.#followerClosers.delete(closeFollower);
+      signal?.removeEventListener("abort", closeFollower);
+    }
+  }
+
   /** Closes the connections. Writes in progress get an unknown outcome. */
   close() {
+    for (const closeFollower of this.#followerClosers) closeFollower();
     for (const connection of this.#connections) this.#closeConnection(connection);
   }
 

@@ -38,8 +38,13 @@ export class OutcomeUnknownError extends KvgateError {
 /** Any other error, such as WRONGTYPE, CROSSSLOT or FENCED. */
 export class CommandError extends KvgateError {}
 
+/** A cursor of the change feed cannot continue without a gap. Get a new one, and read the keys again. */
+export class CursorError extends CommandError {}
+
 /** @type {Map<string, typeof KvgateError>} */
 const ERROR_TYPES = new Map([
+  ["CURSOREXPIRED", CursorError],
+  ["CURSORINVALID", CursorError],
   ["TIMEOUT", DeadlineExceededError],
   ["OVERLOADED", OverloadedError],
   ["UNAVAILABLE", UnavailableError],

@@ -326,6 +326,14 @@ export class Stage extends Commands {
   }
 
   /**
+   * Gets the current position in the feed of key's partition. It precedes the stage's later reads of that partition.
+   * @param {Key} key
+   */
+  getChangeCursor(key) {
+    return new Call(this.#addRequest([["KVGATE.CHANGES", key]]), 0, (/** @type {Buffer[]} */ reply) => String(reply[0]));
+  }
+
+  /**
    * Asks whether the write to key with requestId has applied. If it has not, it never will.
    * @param {string} requestId
    * @param {Key} key

@@ -37,3 +37,6 @@ export class OutcomeUnknownError extends KvgateError {
 /** Any other error, such as WRONGTYPE, CROSSSLOT or FENCED. */
 export class CommandError extends KvgateError {
 }
+/** A cursor of the change feed cannot continue without a gap. Get a new one, and read the keys again. */
+export class CursorError extends CommandError {
+}

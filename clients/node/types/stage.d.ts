@@ -105,6 +105,11 @@ export class Stage extends Commands {
      */
     addTransaction(requestId?: string): Commands;
     /**
+     * Gets the current position in the feed of key's partition. It precedes the stage's later reads of that partition.
+     * @param {Key} key
+     */
+    getChangeCursor(key: Key): Call<string>;
+    /**
      * Asks whether the write to key with requestId has applied. If it has not, it never will.
      * @param {string} requestId
      * @param {Key} key

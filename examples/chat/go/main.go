@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"log"
 	"net/http"
 	"regexp"
@@ -44,8 +45,33 @@ func main() {
 	handleAction("GET /users/{user}/messages", func(ctx context.Context, user string, query map[string]string) (any, error) {
 		return store.PollMessages(ctx, db, user, query["cursor"])
 	})
+	handleAction("POST /users/{user}/reply", func(ctx context.Context, user string, body map[string]string) (any, error) {
+		answer, err := store.StreamReply(ctx, db, user, body["text"])
+		return map[string]string{"answer": answer}, err
+	})
+	http.HandleFunc("GET /users/{user}/reply", func(writer http.ResponseWriter, request *http.Request) { serveReply(db, writer, request) })
 	server := http.Server{Addr: "127.0.0.1:" + strconv.Itoa(*port), ReadTimeout: time.Minute}
 	log.Fatal(server.ListenAndServe())
+}
+
+// serveReply sends the reply so far as server-sent events, until the device disconnects.
+func serveReply(db *client.Client, writer http.ResponseWriter, request *http.Request) {
+	if !userPattern.MatchString(request.PathValue("user")) {
+		http.NotFound(writer, request)
+		return
+	}
+	hasStarted := false
+	err := store.FollowReply(request.Context(), db, request.PathValue("user"), func(reply string) error {
+		hasStarted = true
+		writer.Header().Set("Content-Type", "text/event-stream")
+		data, _ := json.Marshal(reply) // A string has no error.
+		_, err := fmt.Fprintf(writer, "data: %s\n\n", data)
+		return errors.Join(err, http.NewResponseController(writer).Flush())
+	})
+	// After the end of a stream, a device connects again.
+	if !hasStarted {
+		http.Error(writer, err.Error(), http.StatusBadGateway)
+	}
 }
 
 // readFields returns the cursor of a GET request, or the JSON body of any other.

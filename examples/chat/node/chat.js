@@ -13,6 +13,8 @@ const FLAGS_PER_PLUGIN = 3;
 const HISTORY_LENGTH = 20;
 const MAX_MESSAGES_PER_MINUTE = 600;
 const SESSION_SECONDS = 30 * 60;
+/** Stands for the part of a reply that a model produces at a time. */
+const CHUNK_LENGTH = 8;
 /** Keeps the newest messages of a history within the 8 MiB of one reply. */
 const MAX_BODY_BYTES = 256 << 10;
 
@@ -105,7 +107,65 @@ async function computeAnswer(user, text) {
   return createHash("sha256").update(prompt.join("\n")).digest("hex");
 }
 
+/**
+ * Stores the reply chunk by chunk, in place of the user's previous one.
+ * @type {Endpoint}
+ */
+async function streamReply(user, { text = "" }) {
+  const firstStage = new Stage();
+  firstStage.del(`reply:${user}`);
+  await runFirstStage(firstStage);
+  const answer = await computeAnswer(user, text);
+  for (let offset = 0; offset < answer.length; offset += CHUNK_LENGTH) {
+    const stage = new Stage();
+    stage.hset(`reply:${user}`, { [String(offset).padStart(8, "0")]: answer.slice(offset, offset + CHUNK_LENGTH) });
+    await db.run(stage);
+  }
+  return [200, { answer }];
+}
+
+/**
+ * Yields the chunks of the user's reply: at once, after each change, and every few seconds.
+ * @param {string} user
+ */
+async function* followReply(user) {
+  const stage = new Stage();
+  // The cursor precedes the read, so no chunk falls between the two.
+  const [cursor, stored] = [stage.getChangeCursor(`reply:${user}`), stage.hgetall(`reply:${user}`)];
+  await db.run(stage);
+  let chunks = stored.getResult();
+  yield chunks;
+  for await (const page of db.followChanges(`reply:${user}`, cursor.getResult())) {
+    for (const { op, field, value } of page.changes.flatMap((change) => change.mutations)) {
+      if (op === "put") chunks.set(String(field), String(value));
+      else if (op.startsWith("delete")) chunks = new Map([...chunks].filter(([name]) => !name.startsWith(String(field))));
+    }
+    if (page.isCaughtUp) yield chunks;
+  }
+}
+
+/**
+ * Sends the reply so far as server-sent events, until the device disconnects.
+ * @param {string} user
+ * @param {import("node:http").ServerResponse} response
+ */
+async function serveReply(user, response) {
+  try {
+    for await (const chunks of followReply(user)) {
+      if (response.destroyed) return;
+      if (!response.headersSent) response.writeHead(200, { "Content-Type": "text/event-stream" });
+      const reply = [...chunks.keys()].sort().map((field) => chunks.get(field));
+      response.write(`data: ${JSON.stringify(reply.join(""))}\n\n`);
+    }
+  } catch (error) {
+    // After the end of a stream, a device connects again.
+    if (!response.headersSent) response.writeHead(502).write(String(error));
+  }
+  response.end();
+}
+
 const ENDPOINTS = new Map([
+  ["POST reply", streamReply],
   ["PUT settings", saveSettings],
   ["POST messages", sendMessage],
   ["GET messages", pollMessages],
@@ -143,6 +203,8 @@ function runEndpoint(endpoint, user, body) {
 }
 
 createServer(async (request, response) => {
+  const [, viewedUser] = /^GET \/users\/([\w-]+)\/reply$/.exec(`${request.method} ${request.url}`) ?? [];
+  if (viewedUser) return serveReply(viewedUser, response);
   const [status, body] = await handleRequest(request);
   response.writeHead(status, { "Content-Type": "application/json", ...(status === 503 && { "Retry-After": "1" }) }).end(JSON.stringify(body));
 }).listen(Number(options.port), "127.0.0.1");

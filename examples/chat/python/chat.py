@@ -1,9 +1,12 @@
 """The chat backend of docs/modelling.md."""
 
 import argparse
+import contextlib
+import functools
 import hashlib
+import json
 import re
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable
 
 import kvgate
 from aiohttp import web
@@ -15,6 +18,8 @@ FLAGS_PER_PLUGIN = 3
 HISTORY_LENGTH = 20
 MAX_MESSAGES_PER_MINUTE = 600
 SESSION_SECONDS = 30 * 60
+# Stands for the part of a reply that a model produces at a time.
+CHUNK_LENGTH = 8
 # Keeps the newest messages of a history within the 8 MiB of one reply.
 MAX_BODY_BYTES = 256 << 10
 # Braces would be a hash tag.
@@ -90,6 +95,54 @@ async def compute_answer(db: kvgate.AsyncClient, user: str, text: str) -> str:
     return hashlib.sha256(b"\n".join(prompt)).hexdigest()
 
 
+async def stream_reply(db: kvgate.AsyncClient, user: str, body: dict[str, str]) -> object:
+    """Store the reply chunk by chunk, in place of the user's previous one."""
+    stage = kvgate.Stage()
+    stage.delete(f"reply:{user}")
+    await run_first_stage(db, stage)
+    answer = await compute_answer(db, user, body.get("text", ""))
+    for offset in range(0, len(answer), CHUNK_LENGTH):
+        stage = kvgate.Stage()
+        stage.hset(f"reply:{user}", {f"{offset:08}": answer[offset : offset + CHUNK_LENGTH]})
+        await db.run(stage)
+    return {"answer": answer}
+
+
+async def follow_reply(db: kvgate.AsyncClient, user: str) -> AsyncGenerator[dict[bytes, bytes], None]:
+    """Yield the chunks of the user's reply: at once, after each change, and every few seconds."""
+    stage = kvgate.Stage()
+    # The cursor precedes the read, so no chunk falls between the two.
+    cursor, stored = stage.get_change_cursor(f"reply:{user}"), stage.hgetall(f"reply:{user}")
+    await db.run(stage)
+    chunks = stored.result()
+    yield chunks
+    async with contextlib.aclosing(db.follow_changes(f"reply:{user}", cursor.result())) as pages:
+        async for page in pages:
+            for mutation in (mutation for change in page.changes for mutation in change.mutations):
+                if mutation.value is not None:
+                    chunks[mutation.field] = mutation.value
+                elif mutation.op in ("delete", "delete_prefix"):
+                    chunks = {field: chunk for field, chunk in chunks.items() if not field.startswith(mutation.field)}
+            if page.is_caught_up:
+                yield chunks
+
+
+async def serve_reply(db: kvgate.AsyncClient, request: web.Request) -> web.StreamResponse:
+    """Send the reply so far as server-sent events, until the device disconnects."""
+    response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
+    try:
+        async with contextlib.aclosing(follow_reply(db, request.match_info["user"])) as replies:
+            async for chunks in replies:
+                reply = b"".join(chunks[field] for field in sorted(chunks)).decode()
+                await response.prepare(request)
+                await response.write(f"data: {json.dumps(reply)}\n\n".encode())
+    except (kvgate.KvgateError, ConnectionError) as error:
+        # After the end of a stream, a device connects again.
+        if not response.prepared:
+            raise web.HTTPBadGateway(text=str(error)) from error
+    return response
+
+
 def create_handler(db: kvgate.AsyncClient, timeout: float, endpoint: Endpoint) -> Handler:
     """Run each request as one kvgate action."""
 
@@ -120,8 +173,10 @@ def main() -> None:
     application.router.add_put(f"{USER_PATH}/settings", create_handler(db, options.timeout, save_settings))
     application.router.add_post(f"{USER_PATH}/messages", create_handler(db, options.timeout, send_message))
     application.router.add_get(f"{USER_PATH}/messages", create_handler(db, options.timeout, poll_messages))
+    application.router.add_post(f"{USER_PATH}/reply", create_handler(db, options.timeout, stream_reply))
+    application.router.add_get(f"{USER_PATH}/reply", functools.partial(serve_reply, db))
     application.on_cleanup.append(lambda _: db.aclose())
-    web.run_app(application, host="127.0.0.1", port=options.port, access_log=None)
+    web.run_app(application, host="127.0.0.1", port=options.port, access_log=None, shutdown_timeout=options.timeout)
 
 
 if __name__ == "__main__":

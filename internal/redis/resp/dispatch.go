@@ -56,6 +56,7 @@ func init() {
 		"kvgate.lookup":         {arity: -2, run: (*session).runLookup},
 		"kvgate.resolve":        {arity: 3, run: (*session).runResolve},
 		"kvgate.purge":          {arity: 2, run: (*session).runPurge},
+		"kvgate.changes":        {arity: -2, run: (*session).runChanges},
 		"kvgate.crosspartition": {arity: 2, run: (*session).runCrossPartition},
 		"kvgate.clienttimeout":  {arity: 2, run: (*session).runClientTimeout},
 		"kvgate.ordering":       {arity: 2, run: (*session).runOrdering},

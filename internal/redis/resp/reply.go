@@ -65,6 +65,9 @@ var errorPrefixes = map[wire.Code]string{
 	wire.CodeRequestIDConflict: "IDCONFLICT",
 	wire.CodeRequestIDExpired:  "IDEXPIRED",
 	wire.CodeResultExpired:     "RESULTEXPIRED",
+	wire.CodeCursorExpired:     "CURSOREXPIRED",
+	wire.CodeCursorInvalid:     "CURSORINVALID",
+	wire.CodeFeedDisabled:      "FEEDDISABLED",
 	wire.CodeUnauthenticated:   "NOPERM",
 	wire.CodePermissionDenied:  "NOPERM",
 }

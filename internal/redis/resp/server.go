@@ -66,6 +66,8 @@ type Options struct {
 	StallTimeout time.Duration
 	// RequestPool and ResponsePool bound the input and the output of all connections. nil means no limit.
 	RequestPool, ResponsePool *quota.Pool
+	// Changes is required for KVGATE.CHANGES.
+	Changes ChangeReader
 	// Version is kvgate's version, for INFO.
 	Version string
 	Logger  *slog.Logger
@@ -96,11 +98,16 @@ type Server struct {
 	admission *admission.Controller
 	// waitingCount is the number of connections that wait for the executor.
 	waitingCount atomic.Int64
+	// changeWaiterCount is the number of connections that wait for a change.
+	changeWaiterCount atomic.Int64
 	// latestRoundCount is the number of rounds of the latest input of any connection.
 	latestRoundCount atomic.Int64
 
 	// isDrainOver is set drainTimeout after isStopping.
 	isStopping, isDrainOver atomic.Bool
+	// stopping ends with isStopping.
+	stopping   context.Context
+	signalStop context.CancelFunc
 
 	mutex     sync.Mutex
 	listeners []net.Listener
@@ -118,6 +125,7 @@ func NewServer(executor Executor, options Options) *Server {
 	s.admission, s.fingerprints = admission.New(admission.Config{}), newFingerprintTable()
 	s.actions, s.segmentMemory = newActionTable(), semaphore.NewWeighted(maxSegmentBytes)
 	s.resends = newResendGuard()
+	s.stopping, s.signalStop = context.WithCancel(context.Background())
 	s.splitMemory = semaphore.NewWeighted(maxSplitBytes)
 	s.scripts, s.segmentWorkers = scriptrun.NewCache(scriptCacheBytes), newWorkerPool()
 	s.scheduler = &scriptrun.Scheduler{
@@ -202,6 +210,7 @@ func (s *Server) stop(interrupt func(net.Conn)) {
 	s.segmentWorkers.stop()
 	s.mutex.Lock()
 	s.isStopping.Store(true)
+	s.signalStop()
 	listeners := s.listeners
 	connections := make([]net.Conn, 0, len(s.sessions))
 	for open := range s.sessions {

@@ -6,7 +6,7 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// ReadChanges implements httpapi.ChangeReader. An interrupted read returns an empty page.
+// ReadChanges implements httpapi.ChangeReader and resp.ChangeReader. An interrupted read returns an empty page.
 func (u *Upstream) ReadChanges(
 	ctx context.Context, request *wire.ReadChangesRequest, interrupted <-chan struct{},
 ) *wire.ReadChangesResponse {

@@ -3,7 +3,7 @@
 import asyncio
 import socket
 import time
-from collections.abc import Iterable
+from collections.abc import AsyncGenerator, Generator, Iterable
 from contextvars import ContextVar
 from typing import Any, Self, cast
 
@@ -13,9 +13,10 @@ import redis.asyncio
 from redis.driver_info import DriverInfo
 
 from ._action import DEFAULT_TIMEOUT, Action, get_action
+from ._changes import READ_TIMEOUT, ChangePage, Follower
 from ._errors import DeadlineExceededError, convert_error
 from ._order import iterate_rounds
-from ._stage import Argument, Command, Request, Stage
+from ._stage import Argument, Command, Key, Request, Stage
 
 DEFAULT_URL = "redis://127.0.0.1:6379"
 # The sidecar answers at the deadline. Its reply may take this many more seconds to arrive.
@@ -209,6 +210,29 @@ class Client:
             self._pool.release(connection)
         return replies
 
+    def follow_changes(self, key: Key, cursor: str) -> Generator[ChangePage, None, None]:
+        """Yield the changes of `key`'s partition after `cursor`, through overloads and outages.
+
+        The generator has a connection of its own until it is closed. It raises CursorError in place of a gap.
+        """
+        follower = Follower(key, cursor)
+        connection = self._pool.connection_class(**self._pool.connection_kwargs)
+        try:
+            while True:
+                _socket_deadline.set(time.monotonic() + READ_TIMEOUT)
+                try:
+                    connection.send_packed_command(self._codec.encode_commands([follower.build_command()]))
+                    if not connection.can_read(READ_TIMEOUT):
+                        raise TimeoutError
+                    reply = connection.read_response()
+                except _CONNECTION_ERRORS as error:
+                    connection.disconnect()
+                    time.sleep(follower.record_failure(error))
+                else:
+                    yield follower.record_reply(reply)
+        finally:
+            connection.disconnect()
+
     def close(self) -> None:
         self._pool.disconnect()
 
@@ -257,6 +281,26 @@ class AsyncClient:
         finally:
             await self._pool.release(connection)
         return replies
+
+    async def follow_changes(self, key: Key, cursor: str) -> AsyncGenerator[ChangePage, None]:
+        """Yield the changes of `key`'s partition after `cursor`, through overloads and outages.
+
+        The generator has a connection of its own until it is closed. It raises CursorError in place of a gap.
+        """
+        follower = Follower(key, cursor)
+        connection = self._pool.connection_class(**{**self._pool.connection_kwargs, "socket_timeout": READ_TIMEOUT})
+        try:
+            while True:
+                try:
+                    await connection.send_packed_command(self._codec.encode_commands([follower.build_command()]))
+                    reply = await connection.read_response()
+                except _CONNECTION_ERRORS as error:
+                    await connection.disconnect(nowait=True)
+                    await asyncio.sleep(follower.record_failure(error))
+                else:
+                    yield follower.record_reply(reply)
+        finally:
+            await connection.disconnect(nowait=True)
 
     async def aclose(self) -> None:
         await self._pool.disconnect()

@@ -46,7 +46,13 @@ class CommandError(KvgateError):
     """Any other error, such as WRONGTYPE, CROSSSLOT or FENCED."""
 
 
+class CursorError(CommandError):
+    """A cursor of the change feed cannot continue without a gap. Get a new one, and read the keys again."""
+
+
 _ERROR_TYPES: dict[str, type[KvgateError]] = {
+    "CURSOREXPIRED": CursorError,
+    "CURSORINVALID": CursorError,
     "OVERLOADED": OverloadedError,
     "UNAVAILABLE": UnavailableError,
     "TIMEOUT": DeadlineExceededError,

@@ -120,6 +120,10 @@ def _convert_outcome(reply: Any) -> bool:
     return bool(fields[b"outcome"] == b"applied")
 
 
+def _convert_cursor(reply: Any) -> str:
+    return reply[0] if isinstance(reply[0], str) else reply[0].decode()
+
+
 def _convert_map(reply: Any) -> dict[bytes, Any]:
     return reply if isinstance(reply, dict) else dict(zip(reply[::2], reply[1::2], strict=True))
 
@@ -220,6 +224,10 @@ class Stage(Commands):
             request.assign_transaction_id(request_id)
         self._requests.append(request)
         return Transaction(request)
+
+    def get_change_cursor(self, key: Key) -> Call[str]:
+        """Get the current position in the feed of `key`'s partition. It precedes the stage's later reads of that."""
+        return self._add_call((b"KVGATE.CHANGES", key), _convert_cursor)
 
     def resolve(self, request_id: str, key: Key) -> Call[bool]:
         """Ask whether the write to `key` with `request_id` has applied. If it has not, it never will.
