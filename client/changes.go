@@ -73,14 +73,14 @@ type ChangePage struct {
 // ChangeOption modifies a read of changes. The zero value has no effect.
 type ChangeOption struct {
 	wait      time.Duration
-	partition string
+	partition *string
 }
 
 // WithWait makes a read wait for a change for up to wait, and at most for 10 s and for most of the time until its deadline.
 func WithWait(wait time.Duration) ChangeOption { return ChangeOption{wait: wait} }
 
 // WithPartition limits a read to partition. It fails if the cursor belongs to another one, so use it for a cursor from an end user.
-func WithPartition(partition string) ChangeOption { return ChangeOption{partition: partition} }
+func WithPartition(partition string) ChangeOption { return ChangeOption{partition: &partition} }
 
 // GetChangeCursor returns the current position in the feed of partition, or of the whole namespace if partition is empty. The
 // error matches ErrFeedDisabled unless 'kvgate namespace enable-feed' has started the namespace's feed.
@@ -103,8 +103,11 @@ func (c *Client) ReadChanges(ctx context.Context, cursor ChangeCursor, options .
 		if option.wait > 0 {
 			request.SetWait(option.wait)
 		}
-		if option.partition != "" {
-			request.PartitionKey = viewBytes(option.partition)
+		if option.partition != nil {
+			if *option.partition == "" {
+				return ChangePage{}, newInvalidArgument("the partition of WithPartition is empty")
+			}
+			request.PartitionKey = viewBytes(*option.partition)
 		}
 	}
 	return c.readChangePage(ctx, request)

@@ -80,6 +80,7 @@ func TestRealCluster(t *testing.T) {
 	t.Run("runs with one seed share a cluster", func(t *testing.T) { testClusterReuse(t, binary, false) })
 	t.Run("runs share a secure cluster", func(t *testing.T) { testClusterReuse(t, binary, true) })
 	t.Run("width checks every operation", func(t *testing.T) { testWidth(t, binary) })
+	t.Run("feed has a consumer and viewers", func(t *testing.T) { testFeed(t, binary) })
 	t.Run("cancellation removes the data", func(t *testing.T) { testCancellation(t, binary) })
 }
 
@@ -122,6 +123,22 @@ width: {cases: "sdk|http|dead-keys", dead_keys: 100, sizes: [{calls: 1, value_by
 	output, err := executeCommand(t.Context(), io.Discard, "run", scenarioPath, "--binary", binary, "--data-dir", t.TempDir())
 	if err != nil || !strings.Contains(output, "http/3x16") {
 		t.Fatalf("error=%v, expected a table with the case http/3x16:\n%s", err, output)
+	}
+}
+
+func testFeed(t *testing.T, binary string) {
+	scenarioPath := writeScenario(t, `
+kind: feed
+rate: 20
+warmup: 0s
+duration: 1s
+action_timeout: 30s
+workload: {extends: flat, shared: {keys: 50}}
+cluster: {gateways: 1, shards: 3, gateway_args: [--unsafe-disable-overload-protection]}
+feed: {consumers: 2, viewers: 20, viewer_writes_per_second: 50}`)
+	output, err := executeCommand(t.Context(), io.Discard, "run", scenarioPath, "--binary", binary, "--data-dir", t.TempDir())
+	if err != nil || !strings.Contains(output, "viewer delay") || strings.Contains(output, "over 0 changes") {
+		t.Fatalf("error=%v, expected changes for the consumers and the viewers:\n%s", err, output)
 	}
 }
 

@@ -13,9 +13,7 @@ import (
 )
 
 const (
-	// pendingPartitionKey has, in each namespace, a row for each batch of an import that may still apply. It has a
-	// hash tag without being one, so no Redis key maps to it.
-	pendingPartitionKey = "\xffkvgate{import}"
+	pendingPartitionKey = wire.ImportPartitionKey
 	// pendingRetention outlasts the request IDs in such a row, which then cannot apply.
 	pendingRetention = wire.RequestIDRetention + 2*time.Hour
 )

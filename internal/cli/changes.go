@@ -121,9 +121,13 @@ func (f *changesFlags) run(command *cobra.Command) error {
 	if cursor, err = f.selectStart(ctx, store, cursor); err != nil {
 		return err
 	}
+	var selection client.ChangeOption
+	if f.partition != "" {
+		selection = client.WithPartition(f.partition)
+	}
 	output := command.OutOrStdout()
 	if f.follows || f.cursorPath == "" {
-		for page, err := range store.FollowChanges(ctx, cursor, client.WithPartition(f.partition)) {
+		for page, err := range store.FollowChanges(ctx, cursor, selection) {
 			if err == nil {
 				err = f.printPage(output, page)
 			} else if ctx.Err() != nil {
@@ -136,7 +140,7 @@ func (f *changesFlags) run(command *cobra.Command) error {
 	}
 	for page := (client.ChangePage{NextCursor: cursor}); !page.IsCaughtUp; {
 		pageContext, cancel := context.WithTimeout(ctx, f.timeout)
-		page, err = store.ReadChanges(pageContext, page.NextCursor, client.WithPartition(f.partition))
+		page, err = store.ReadChanges(pageContext, page.NextCursor, selection)
 		cancel()
 		if err == nil {
 			err = f.printPage(output, page)

@@ -69,6 +69,12 @@ func (e *exchange) serveChanges() *problem {
 }
 
 func (e *exchange) parseChangeRequest() (*wire.ReadChangesRequest, *problem) {
+	// An empty variable must not skip changes, or lift a restriction.
+	for parameter := range parameterCount {
+		if value, isPresent := e.query.lookUp(parameter); isPresent && value == "" {
+			return nil, newInvalidArgument("%s is empty; omit the parameter or give it a value", parameterNames[parameter])
+		}
+	}
 	values := &e.query.values
 	request := &wire.ReadChangesRequest{Header: &e.call, Cursor: values[parameterCursor],
 		PartitionKey: []byte(values[parameterPartitionKey])}

@@ -246,7 +246,8 @@ func (r *changeReader) addChange(hour uint32, hash, version uint64) error {
 		return engine.MarkCorruption(fmt.Errorf("key=%x: %w", r.iterator.Key(), err))
 	}
 	target := partition{hash: hash, namespaceID: r.namespaceID, key: stored.getPartitionKey()}
-	if !stored.hasMutations || r.partitionKey != nil && !bytes.Equal(target.key, r.partitionKey) {
+	isVisible := stored.hasMutations && string(target.key) != wire.ImportPartitionKey
+	if !isVisible || r.partitionKey != nil && !bytes.Equal(target.key, r.partitionKey) {
 		return nil
 	}
 	// A purge cannot visit the changes of its partition, just as it cannot visit the request records. Its marks cover both.

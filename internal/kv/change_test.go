@@ -44,6 +44,7 @@ func TestOnlyAppliedWritesOfTheNamespaceAreChanges(t *testing.T) {
 	results := f.apply(put, put, withRequestID(failing, "failing"), newOperation(wire.OpDelete, "p", "absent"),
 		withRequestID(newOperation(wire.OpResolve, "p", ""), "fenced"), newOperation(wire.OpDelete, "p", "a"))
 	f.applyIn(testNamespaceID+1, newPut("p", "other", "4"))
+	f.apply(newPut(wire.ImportPartitionKey, "batch", "5"))
 	changes := f.readAllChanges(start)
 	requireChanges(t, changes, "p: put a=1", "p: delete a=")
 	if changes[0].Version != results[0].Version || changes[0].CommitTimeMs != f.timeMs {

@@ -27,6 +27,10 @@ const (
 	MutationListChanged  = MutationType_MUTATION_TYPE_LIST_CHANGED
 )
 
+// ImportPartitionKey has, in each namespace, a row for each batch of an import that may still apply. It has a hash tag without
+// being one, so no Redis key maps to it. Exports and the consumers of a feed do not get it.
+const ImportPartitionKey = "\xffkvgate{import}"
+
 const (
 	// MaxChangeWait is the longest wait of a read of changes.
 	MaxChangeWait = 10 * time.Second

@@ -123,6 +123,7 @@ func TestHTTPViewerOfGatewayAndSidecarGetsOnlyItsPartition(t *testing.T) {
 		requireNoError(t, json.Unmarshal(sendAPIRequest(t, newAPIRequest(t, "GET", base, "")).body, &page))
 		for query, expected := range map[string]int{
 			"x&cursor=" + page.NextCursor: 400, "&cursor=damaged": 400, "&wait=10": 400, "&wait=-1s": 400, "&worker=1/2": 400,
+			"&cursor=": 400,
 			"&wait=30s&timeout=2s&cursor=" + page.NextCursor: 200,
 		} {
 			if response := sendAPIRequest(t, newAPIRequest(t, "GET", base+query, "")); response.status != expected {

@@ -24,6 +24,7 @@ var kinds = map[string]func(context.Context, *environment) (report.Report, error
 	"capacity":    onKvgate(runCapacity),
 	"burst":       onKvgateThrough(runBurst, dialBurstStore),
 	"config-push": onKvgate(runConfigPush),
+	"feed":        onKvgate(runFeed),
 	"distributed": runDistributed,
 	"redis":       runRedis,
 	"peers":       runPeers,

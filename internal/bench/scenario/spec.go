@@ -67,6 +67,7 @@ type Spec struct {
 	Faults     FaultsSpec     `yaml:"faults"`
 	Failover   FailoverSpec   `yaml:"failover"`
 	ConfigPush ConfigPushSpec `yaml:"config_push"`
+	Feed       FeedSpec       `yaml:"feed"`
 }
 
 // ScaleSpec holds the CPU counts for which the rate and the users are stated. 0 disables scaling.

@@ -215,6 +215,9 @@ func TestCursorFailsAfterDisabledFeedAndReplacedNamespace(t *testing.T) {
 		if _, err := s.kv.WithNamespace("default").ReadChanges(t.Context(), cursor); !errors.Is(err, client.ErrInvalidArgument) {
 			t.Fatalf("another namespace returned error=%v, expected ErrInvalidArgument", err)
 		}
+		if _, err := s.kv.ReadChanges(t.Context(), cursor, client.WithPartition("")); !errors.Is(err, client.ErrInvalidArgument) {
+			t.Errorf("error=%v with an empty partition, expected ErrInvalidArgument", err)
+		}
 		if _, err := s.kv.ReadChanges(t.Context(), cursor, client.WithPartition("other")); !errors.Is(err, client.ErrInvalidArgument) {
 			t.Fatalf("another partition returned error=%v, expected ErrInvalidArgument", err)
 		}

@@ -197,7 +197,11 @@ func (a *FeedAudit) readPage(ctx context.Context, consumer *feedConsumer, wait t
 	a.mutex.Lock()
 	acknowledged := maps.Clone(a.acknowledged)
 	a.mutex.Unlock()
-	page, err := a.kv.ReadChanges(ctx, consumer.cursor, client.WithWait(wait), client.WithPartition(consumer.partition))
+	var selection client.ChangeOption
+	if consumer.partition != "" {
+		selection = client.WithPartition(consumer.partition)
+	}
+	page, err := a.kv.ReadChanges(ctx, consumer.cursor, client.WithWait(wait), selection)
 	switch {
 	case errors.Is(err, client.ErrRefused) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled):
 		return false

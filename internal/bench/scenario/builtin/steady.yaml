@@ -73,3 +73,11 @@ failover:
   load_ratio: 0.7
   rounds: 3
   probe_interval: 5ms
+
+feed:
+  # Readers of equal shares of the namespace's changes, and the pause of each after a page.
+  consumers: 0
+  consumer_pause: 0s
+  # Readers that wait for a partition of their own, and the rate of the writes to all of those.
+  viewers: 0
+  viewer_writes_per_second: 1000
