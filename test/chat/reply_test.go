@@ -15,7 +15,7 @@ import (
 func (b *httpBackend) followReply(t *testing.T, user string) (readReply func() string) {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+b.addresses[0]+"/users/"+user+"/reply", nil)
 	requireNoError(t, err)
-	response, err := b.client.Do(request) //nolint:bodyclose // The cleanup closes it.
+	response, err := b.client.Do(request)
 	requireNoError(t, err)
 	t.Cleanup(func() { _ = response.Body.Close() })
 	lines := bufio.NewScanner(response.Body)
@@ -38,11 +38,13 @@ func TestSecondDeviceFollowsAReplyOfAnyBackend(t *testing.T) {
 	}
 	t.Parallel()
 	unprotected := []string{"--unsafe-disable-overload-protection"}
-	f := startFixture(t, localcluster.Options{StorageArgs: unprotected, GatewayArgs: unprotected, SidecarArgs: []string{"--timeout", "30s"}})
+	sidecarArguments := []string{"--timeout", "30s"}
+	f := startFixture(t, localcluster.Options{StorageArgs: unprotected, GatewayArgs: unprotected, SidecarArgs: sidecarArguments})
 	languages, backends := []string{"go", "python", "node"}, map[string]*httpBackend{}
 	for _, language := range languages {
 		backends[language] = f.startBackend(t, language, 1, nil, 30*time.Second)
-		if err := backends[language].sendRequest(t.Context(), http.MethodGet, "42/reply", nil, nil); !hasStatus(err, http.StatusBadGateway) {
+		err := backends[language].sendRequest(t.Context(), http.MethodGet, "42/reply", nil, nil)
+		if !hasStatus(err, http.StatusBadGateway) {
 			t.Errorf("language=%s: error=%v without a feed, expected status=502", language, err)
 		}
 	}
@@ -56,7 +58,8 @@ func TestSecondDeviceFollowsAReplyOfAnyBackend(t *testing.T) {
 				t.Fatalf("language=%s starts with reply=%q, expected %q", language, reply, previous)
 			}
 		}
-		requireNoError(t, backends[writer].sendRequest(t.Context(), http.MethodPost, "42/reply", map[string]string{"text": writer}, &response))
+		requireNoError(t, backends[writer].sendRequest(t.Context(), http.MethodPost, "42/reply", map[string]string{"text": writer},
+			&response))
 		if len(response.Answer) != 64 {
 			t.Fatalf("writer=%s returned answer=%q, expected a digest", writer, response.Answer)
 		}

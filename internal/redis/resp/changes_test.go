@@ -84,7 +84,8 @@ func TestLongReplyEndsAtAChangeAndItsCursor(t *testing.T) {
 	changes, err := list.MarshalVT()
 	requireNoError(t, err)
 	position := &wire.ChangePosition{First: 7, Last: 7, Version: 500}
-	cursor := &wire.ChangeCursor{ClusterID: 1, NamespaceID: 1, Namespace: "n", PartitionKey: key, Positions: []*wire.ChangePosition{position}}
+	cursor := &wire.ChangeCursor{ClusterID: 1, NamespaceID: 1, Namespace: "n", PartitionKey: key,
+		Positions: []*wire.ChangePosition{position}}
 	reply, err := encodeChangePage(&wire.ReadChangesResponse{Changes: changes, NextCursor: cursor.Encode(), IsCaughtUp: true})
 	requireNoError(t, err)
 	var tokens []resp3.Token
