@@ -99,7 +99,9 @@ func (b *Batch) writeChangeTrim(batch *pebble.Batch) error {
 	if b.firstKeptChangeHour == 0 {
 		return nil
 	}
-	return b.deleteHours(batch, func(current segment) bool { return current.table == tableChanges && current.hour < b.firstKeptChangeHour })
+	return b.deleteHours(batch, func(current segment) bool {
+		return current.table == tableChanges && current.hour < b.firstKeptChangeHour
+	})
 }
 
 // halveChangeSizes precedes a split, after which the sizes are estimates.

@@ -13,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kiwave/kvgate/internal/background"
-	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/kv/engine"
 	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -118,7 +117,7 @@ func (s *Snapshot) Checksum(ctx context.Context) (uint64, error) {
 			return addEntryToChecksum(digest, key, value)
 		})
 		if err == nil && stepCount >= unpacedChecksumSteps {
-			contexttime.Sleep(ctx, min(checksumPauseFactor*time.Since(startedAt), maxChecksumPause))
+			time.Sleep(min(checksumPauseFactor*time.Since(startedAt), maxChecksumPause))
 		}
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return 0, err
