@@ -83,6 +83,7 @@ type applyState struct {
 func (sh *Shard) NewBatch() *Batch {
 	memory := batchMemoryPool.Get().(*batchMemory)
 	rows := view{db: sh.store.db, buffer: sh.buffer, pendingRecords: &memory.records}
+	rows.usesLastLevelFilters = sh.store.engine.UsesLastLevelFilters()
 	b := &Batch{shard: sh, memory: memory, view: rows, state: copyState(sh.State())}
 	b.view.auxiliary = &memory.auxiliary
 	b.view.auxiliary.start(&b.view, sh, sourceLatest, cache.NoFill)
@@ -368,10 +369,14 @@ func (b *Batch) writeRecordExpiry(batch *pebble.Batch) error {
 			}
 		}
 	}
-	return b.shard.store.deleteSegments(batch, b.state.Shard.HashRange, func(current segment) bool {
-		if current.isExpired(watermarkMs) {
-			b.compactedPrefixes = append(b.compactedPrefixes, current.appendPrefix(nil))
-		}
-		return current.isExpired(watermarkMs)
-	})
+	return b.deleteHours(batch, func(current segment) bool { return current.isExpired(watermarkMs) })
+}
+
+// deleteHours deletes the leading hours of each table for which isSelected is true, and requests their compaction.
+func (b *Batch) deleteHours(batch *pebble.Batch, isSelected func(segment) bool) error {
+	deleted, err := b.shard.store.deleteSegments(batch, b.state.Shard.HashRange, isSelected)
+	for _, current := range deleted {
+		b.compactedPrefixes = append(b.compactedPrefixes, current.appendPrefix(nil))
+	}
+	return err
 }

@@ -30,6 +30,8 @@ cluster:
   # The memory limit of all storage nodes together, page cache included. kvbench does not impose it;
   # it only compares it with the workload's min_data_to_memory_ratio. 0 means the machine's memory.
   storage_memory_mib: 0
+  # Above 0s, kvbench drops the storage nodes' tables from the page cache this often after the preload, in place of that limit.
+  evict_tables_every: 0s
 
 clients: 4
 tenants: 4
@@ -73,3 +75,11 @@ failover:
   load_ratio: 0.7
   rounds: 3
   probe_interval: 5ms
+
+feed:
+  # Readers of equal shares of the namespace's changes, and the pause of each after a page.
+  consumers: 0
+  consumer_pause: 0s
+  # Readers that wait for a partition of their own, and the rate of the writes to all of those.
+  viewers: 0
+  viewer_writes_per_second: 1000
