@@ -27,7 +27,9 @@ func TestRepairOvertakesMoves(t *testing.T) {
 		}
 		demoted := descriptor.FindReplicaOnNode(s.requireReport("s2").Node.Id)
 		s.requireNoError(s.changeReplicas(repairedShardID, &wire.ChangeReplicas{DemoteReplicaId: demoted.Id}))
-		s.WaitUntil(time.Second, func() error { return s.changeReplicas(repairedShardID, &wire.ChangeReplicas{RemoveReplicaId: demoted.Id}) })
+		s.WaitUntil(time.Second, func() error {
+			return s.changeReplicas(repairedShardID, &wire.ChangeReplicas{RemoveReplicaId: demoted.Id})
+		})
 		// The shard's 400 KiB take 12 s at the full rate. The first four moves need 48 s.
 		s.WaitUntil(25*time.Second, func() error {
 			if replica := s.GetReplicas(repairedShardID)["s3"]; !replica.GetCaughtUp() {
