@@ -1219,6 +1219,8 @@ type Namespace struct {
 	Id uint32 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	// It never changes. Present exactly if id has ShardKeyNamespaceBit.
 	ShardKey *ShardKey `protobuf:"bytes,220,opt,name=shard_key,json=shardKey,proto3" json:"shard_key,omitempty"`
+	// Gateways cache the partitions whose keys start with one of these.
+	CachedPrefixes []string `protobuf:"bytes,300,rep,name=cached_prefixes,json=cachedPrefixes,proto3" json:"cached_prefixes,omitempty"`
 	// How long the record of a new opaque request ID is kept. 0 means permanently.
 	OpaqueIdRetentionHours uint32 `protobuf:"varint,360,opt,name=opaque_id_retention_hours,json=opaqueIdRetentionHours,proto3" json:"opaque_id_retention_hours,omitempty"`
 	// A write with an opaque request ID fails, unless that has a record already.
@@ -1274,6 +1276,13 @@ func (x *Namespace) GetId() uint32 {
 func (x *Namespace) GetShardKey() *ShardKey {
 	if x != nil {
 		return x.ShardKey
+	}
+	return nil
+}
+
+func (x *Namespace) GetCachedPrefixes() []string {
+	if x != nil {
+		return x.CachedPrefixes
 	}
 	return nil
 }
@@ -4565,11 +4574,12 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\"T\n" +
 	"\x12RevokedCertificate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12&\n" +
-	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"\xcd\x01\n" +
+	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"\xf7\x01\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x121\n" +
-	"\tshard_key\x18\xdc\x01 \x01(\v2\x13.kvgate.v1.ShardKeyR\bshardKey\x12:\n" +
+	"\tshard_key\x18\xdc\x01 \x01(\v2\x13.kvgate.v1.ShardKeyR\bshardKey\x12(\n" +
+	"\x0fcached_prefixes\x18\xac\x02 \x03(\tR\x0ecachedPrefixes\x12:\n" +
 	"\x19opaque_id_retention_hours\x18\xe8\x02 \x01(\rR\x16opaqueIdRetentionHours\x12-\n" +
 	"\x12rejects_opaque_ids\x18\xe9\x02 \x01(\bR\x10rejectsOpaqueIds\"\x99\x01\n" +
 	"\x06Tenant\x12\x12\n" +

@@ -420,6 +420,11 @@ func (m *Namespace) CloneVT() *Namespace {
 	r.ShardKey = m.ShardKey.CloneVT()
 	r.OpaqueIdRetentionHours = m.OpaqueIdRetentionHours
 	r.RejectsOpaqueIds = m.RejectsOpaqueIds
+	if rhs := m.CachedPrefixes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.CachedPrefixes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2148,6 +2153,15 @@ func (this *Namespace) EqualVT(that *Namespace) bool {
 	}
 	if !this.ShardKey.EqualVT(that.ShardKey) {
 		return false
+	}
+	if len(this.CachedPrefixes) != len(that.CachedPrefixes) {
+		return false
+	}
+	for i, vx := range this.CachedPrefixes {
+		vy := that.CachedPrefixes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.OpaqueIdRetentionHours != that.OpaqueIdRetentionHours {
 		return false
@@ -5036,6 +5050,17 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x16
 		i--
 		dAtA[i] = 0xc0
+	}
+	if len(m.CachedPrefixes) > 0 {
+		for iNdEx := len(m.CachedPrefixes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.CachedPrefixes[iNdEx])
+			copy(dAtA[i:], m.CachedPrefixes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CachedPrefixes[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.ShardKey != nil {
 		size, err := m.ShardKey.MarshalToSizedBufferVT(dAtA[:i])
@@ -8403,6 +8428,12 @@ func (m *Namespace) SizeVT() (n int) {
 	if m.ShardKey != nil {
 		l = m.ShardKey.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.CachedPrefixes) > 0 {
+		for _, s := range m.CachedPrefixes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.OpaqueIdRetentionHours != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpaqueIdRetentionHours))
@@ -11992,6 +12023,38 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 			if err := m.ShardKey.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 300:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CachedPrefixes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CachedPrefixes = append(m.CachedPrefixes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 360:
 			if wireType != 0 {
@@ -21179,6 +21242,42 @@ func (m *Namespace) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.ShardKey.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 300:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CachedPrefixes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.CachedPrefixes = append(m.CachedPrefixes, stringValue)
 			iNdEx = postIndex
 		case 360:
 			if wireType != 0 {

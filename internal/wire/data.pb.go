@@ -48,6 +48,8 @@ const (
 	Method_METHOD_CONFIRM_TERMS Method = 18
 	// SnapshotChunk, AdminResponse. Between storage nodes.
 	Method_METHOD_SNAPSHOT Method = 19
+	// CacheLogRequest, CacheLogResponse. Between storage nodes.
+	Method_METHOD_CACHE_LOG Method = 300
 	// NodeReportRequest, NodeReport. Served by storage nodes.
 	Method_METHOD_NODE_REPORT Method = 32
 	// BootstrapRequest, AdminResponse. Served by storage nodes.
@@ -94,6 +96,7 @@ var (
 		17:  "METHOD_PEER_BATCH",
 		18:  "METHOD_CONFIRM_TERMS",
 		19:  "METHOD_SNAPSHOT",
+		300: "METHOD_CACHE_LOG",
 		32:  "METHOD_NODE_REPORT",
 		33:  "METHOD_BOOTSTRAP",
 		34:  "METHOD_PUSH_CLUSTER_STATE",
@@ -122,6 +125,7 @@ var (
 		"METHOD_PEER_BATCH":          17,
 		"METHOD_CONFIRM_TERMS":       18,
 		"METHOD_SNAPSHOT":            19,
+		"METHOD_CACHE_LOG":           300,
 		"METHOD_NODE_REPORT":         32,
 		"METHOD_BOOTSTRAP":           33,
 		"METHOD_PUSH_CLUSTER_STATE":  34,
@@ -403,6 +407,8 @@ const (
 	RefusalCause_REFUSAL_CAUSE_ENTRY_VERSION RefusalCause = 2
 	// An Intent locks the partition. The leader proposes the operation again once that has ended.
 	RefusalCause_REFUSAL_CAUSE_INTENT RefusalCause = 180
+	// Gateways may cache the partition, and the leader had not marked the write. It proposes the write again.
+	RefusalCause_REFUSAL_CAUSE_UNMARKED RefusalCause = 300
 )
 
 // Enum value maps for RefusalCause.
@@ -412,12 +418,14 @@ var (
 		1:   "REFUSAL_CAUSE_ENTRY_WORK_LIMIT",
 		2:   "REFUSAL_CAUSE_ENTRY_VERSION",
 		180: "REFUSAL_CAUSE_INTENT",
+		300: "REFUSAL_CAUSE_UNMARKED",
 	}
 	RefusalCause_value = map[string]int32{
 		"REFUSAL_CAUSE_UNSPECIFIED":      0,
 		"REFUSAL_CAUSE_ENTRY_WORK_LIMIT": 1,
 		"REFUSAL_CAUSE_ENTRY_VERSION":    2,
 		"REFUSAL_CAUSE_INTENT":           180,
+		"REFUSAL_CAUSE_UNMARKED":         300,
 	}
 )
 
@@ -1206,6 +1214,10 @@ type Request struct {
 	RefusedActionCount uint32 `protobuf:"varint,71,opt,name=refused_action_count,json=refusedActionCount,proto3" json:"refused_action_count,omitempty"`
 	// Set by gateways, exactly if namespace_id has ShardKeyNamespaceBit. It reaches the state machine through the log.
 	ShardKey *ShardKey `protobuf:"bytes,220,opt,name=shard_key,json=shardKey,proto3" json:"shard_key,omitempty"`
+	// Set by a gateway whose request reads a cached partition: how much of the invalidation log it had applied.
+	CachePosition *CachePosition `protobuf:"bytes,300,opt,name=cache_position,json=cachePosition,proto3" json:"cache_position,omitempty"`
+	// Only in a Raft entry, from entry version 5 on.
+	CacheChange *CacheChange `protobuf:"bytes,301,opt,name=cache_change,json=cacheChange,proto3" json:"cache_change,omitempty"`
 	// A leader sets the next three fields in a log entry, from entry version 5 on. The first two are those of the Namespace.
 	OpaqueIdRetentionHours uint32 `protobuf:"varint,360,opt,name=opaque_id_retention_hours,json=opaqueIdRetentionHours,proto3" json:"opaque_id_retention_hours,omitempty"`
 	RejectsOpaqueIds       bool   `protobuf:"varint,361,opt,name=rejects_opaque_ids,json=rejectsOpaqueIds,proto3" json:"rejects_opaque_ids,omitempty"`
@@ -1409,6 +1421,20 @@ func (x *Request) GetRefusedActionCount() uint32 {
 func (x *Request) GetShardKey() *ShardKey {
 	if x != nil {
 		return x.ShardKey
+	}
+	return nil
+}
+
+func (x *Request) GetCachePosition() *CachePosition {
+	if x != nil {
+		return x.CachePosition
+	}
+	return nil
+}
+
+func (x *Request) GetCacheChange() *CacheChange {
+	if x != nil {
+		return x.CacheChange
 	}
 	return nil
 }
@@ -1668,7 +1694,9 @@ type Response struct {
 	Failure *Result `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
 	Load    *Load   `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
 	// From a storage node: parallel to the shard_ids of the request's read_query.
-	ReadEvidence  []*ReadEvidence `protobuf:"bytes,50,rep,name=read_evidence,json=readEvidence,proto3" json:"read_evidence,omitempty"`
+	ReadEvidence []*ReadEvidence `protobuf:"bytes,50,rep,name=read_evidence,json=readEvidence,proto3" json:"read_evidence,omitempty"`
+	// From a storage node, if the request has a cache_position and has not failed as a whole.
+	CacheReport   *CacheReport `protobuf:"bytes,300,opt,name=cache_report,json=cacheReport,proto3" json:"cache_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1727,6 +1755,13 @@ func (x *Response) GetLoad() *Load {
 func (x *Response) GetReadEvidence() []*ReadEvidence {
 	if x != nil {
 		return x.ReadEvidence
+	}
+	return nil
+}
+
+func (x *Response) GetCacheReport() *CacheReport {
+	if x != nil {
+		return x.CacheReport
 	}
 	return nil
 }
@@ -2359,7 +2394,7 @@ var File_internal_wire_data_proto protoreflect.FileDescriptor
 
 const file_internal_wire_data_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/data.proto\x12\tkvgate.v1\"\xe5\x01\n" +
+	"\x18internal/wire/data.proto\x12\tkvgate.v1\x1a\x19internal/wire/cache.proto\"\xe5\x01\n" +
 	"\tOperation\x12,\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\x04type\x12#\n" +
 	"\rpartition_key\x18\x02 \x01(\fR\fpartitionKey\x12\x19\n" +
@@ -2428,7 +2463,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x06result\x18\x03 \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12?\n" +
 	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\x12\x1f\n" +
 	"\vrecord_name\x18x \x01(\fR\n" +
-	"recordName\"\x84\t\n" +
+	"recordName\"\x82\n" +
+	"\n" +
 	"\aRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
 	"\fnamespace_id\x18\x02 \x01(\rR\vnamespaceId\x12\x1d\n" +
@@ -2460,7 +2496,9 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"read_query\x182 \x01(\v2\x14.kvgate.v1.ReadQueryR\treadQuery\x120\n" +
 	"\x14started_action_count\x18F \x01(\rR\x12startedActionCount\x120\n" +
 	"\x14refused_action_count\x18G \x01(\rR\x12refusedActionCount\x121\n" +
-	"\tshard_key\x18\xdc\x01 \x01(\v2\x13.kvgate.v1.ShardKeyR\bshardKey\x12:\n" +
+	"\tshard_key\x18\xdc\x01 \x01(\v2\x13.kvgate.v1.ShardKeyR\bshardKey\x12@\n" +
+	"\x0ecache_position\x18\xac\x02 \x01(\v2\x18.kvgate.v1.CachePositionR\rcachePosition\x12:\n" +
+	"\fcache_change\x18\xad\x02 \x01(\v2\x16.kvgate.v1.CacheChangeR\vcacheChange\x12:\n" +
 	"\x19opaque_id_retention_hours\x18\xe8\x02 \x01(\rR\x16opaqueIdRetentionHours\x12-\n" +
 	"\x12rejects_opaque_ids\x18\xe9\x02 \x01(\bR\x10rejectsOpaqueIds\x12*\n" +
 	"\x10unrecorded_index\x18\xea\x02 \x01(\x04R\x0funrecordedIndex\">\n" +
@@ -2483,12 +2521,13 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"data_index\x18\x06 \x01(\x04R\tdataIndex\x12\x1f\n" +
 	"\vleader_term\x18\a \x01(\x04R\n" +
 	"leaderTerm\x12\"\n" +
-	"\rexpires_at_ms\x18\b \x01(\x04R\vexpiresAtMs\"\xc7\x01\n" +
+	"\rexpires_at_ms\x18\b \x01(\x04R\vexpiresAtMs\"\x83\x02\n" +
 	"\bResponse\x12+\n" +
 	"\aresults\x18\x01 \x03(\v2\x11.kvgate.v1.ResultR\aresults\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.kvgate.v1.ResultR\afailure\x12#\n" +
 	"\x04load\x18\x03 \x01(\v2\x0f.kvgate.v1.LoadR\x04load\x12<\n" +
-	"\rread_evidence\x182 \x03(\v2\x17.kvgate.v1.ReadEvidenceR\freadEvidence\"\xeb\x05\n" +
+	"\rread_evidence\x182 \x03(\v2\x17.kvgate.v1.ReadEvidenceR\freadEvidence\x12:\n" +
+	"\fcache_report\x18\xac\x02 \x01(\v2\x16.kvgate.v1.CacheReportR\vcacheReport\"\xeb\x05\n" +
 	"\x04Load\x12+\n" +
 	"\x11outstanding_calls\x18\x01 \x01(\rR\x10outstandingCalls\x12$\n" +
 	"\x0equeue_delay_us\x18\x02 \x01(\rR\fqueueDelayUs\x12\x1d\n" +
@@ -2551,7 +2590,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"is_partial\x18\x04 \x01(\bR\tisPartial\x12%\n" +
 	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable\x12\x14\n" +
 	"\x05zones\x182 \x03(\tR\x05zones\x12!\n" +
-	"\fzone_indexes\x183 \x03(\rR\vzoneIndexes*\xff\x04\n" +
+	"\fzone_indexes\x183 \x03(\rR\vzoneIndexes*\x96\x05\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eMETHOD_EXECUTE\x10\x01\x12\x10\n" +
@@ -2563,7 +2602,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x10METHOD_HEARTBEAT\x10\x10\x12\x15\n" +
 	"\x11METHOD_PEER_BATCH\x10\x11\x12\x18\n" +
 	"\x14METHOD_CONFIRM_TERMS\x10\x12\x12\x13\n" +
-	"\x0fMETHOD_SNAPSHOT\x10\x13\x12\x16\n" +
+	"\x0fMETHOD_SNAPSHOT\x10\x13\x12\x15\n" +
+	"\x10METHOD_CACHE_LOG\x10\xac\x02\x12\x16\n" +
 	"\x12METHOD_NODE_REPORT\x10 \x12\x14\n" +
 	"\x10METHOD_BOOTSTRAP\x10!\x12\x1d\n" +
 	"\x19METHOD_PUSH_CLUSTER_STATE\x10\"\x12\x16\n" +
@@ -2622,12 +2662,13 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x16OPERATION_TYPE_SET_TTL\x10\r\x12\x1a\n" +
 	"\x16OPERATION_TYPE_RESTORE\x10d\x12\x1a\n" +
 	"\x15OPERATION_TYPE_APPEND\x10\x8c\x01\x12 \n" +
-	"\x1bOPERATION_TYPE_READ_CHANGES\x10\x90\x03*\x8d\x01\n" +
+	"\x1bOPERATION_TYPE_READ_CHANGES\x10\x90\x03*\xaa\x01\n" +
 	"\fRefusalCause\x12\x1d\n" +
 	"\x19REFUSAL_CAUSE_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eREFUSAL_CAUSE_ENTRY_WORK_LIMIT\x10\x01\x12\x1f\n" +
 	"\x1bREFUSAL_CAUSE_ENTRY_VERSION\x10\x02\x12\x19\n" +
-	"\x14REFUSAL_CAUSE_INTENT\x10\xb4\x01B(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
+	"\x14REFUSAL_CAUSE_INTENT\x10\xb4\x01\x12\x1b\n" +
+	"\x16REFUSAL_CAUSE_UNMARKED\x10\xac\x02B(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_data_proto_rawDescOnce sync.Once
@@ -2667,6 +2708,9 @@ var file_internal_wire_data_proto_goTypes = []any{
 	(*ShardLeader)(nil),          // 20: kvgate.v1.ShardLeader
 	(*WatchGatewaysRequest)(nil), // 21: kvgate.v1.WatchGatewaysRequest
 	(*GatewayList)(nil),          // 22: kvgate.v1.GatewayList
+	(*CachePosition)(nil),        // 23: kvgate.v1.CachePosition
+	(*CacheChange)(nil),          // 24: kvgate.v1.CacheChange
+	(*CacheReport)(nil),          // 25: kvgate.v1.CacheReport
 }
 var file_internal_wire_data_proto_depIdxs = []int32{
 	2,  // 0: kvgate.v1.Operation.type:type_name -> kvgate.v1.OperationType
@@ -2686,17 +2730,20 @@ var file_internal_wire_data_proto_depIdxs = []int32{
 	18, // 14: kvgate.v1.Request.concurrency_report:type_name -> kvgate.v1.ConcurrencyReport
 	13, // 15: kvgate.v1.Request.read_query:type_name -> kvgate.v1.ReadQuery
 	12, // 16: kvgate.v1.Request.shard_key:type_name -> kvgate.v1.ShardKey
-	7,  // 17: kvgate.v1.Response.results:type_name -> kvgate.v1.Result
-	7,  // 18: kvgate.v1.Response.failure:type_name -> kvgate.v1.Result
-	16, // 19: kvgate.v1.Response.load:type_name -> kvgate.v1.Load
-	14, // 20: kvgate.v1.Response.read_evidence:type_name -> kvgate.v1.ReadEvidence
-	17, // 21: kvgate.v1.Load.shed_report:type_name -> kvgate.v1.ShedReport
-	6,  // 22: kvgate.v1.ShardLeader.hash_range:type_name -> kvgate.v1.HashRange
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	23, // 17: kvgate.v1.Request.cache_position:type_name -> kvgate.v1.CachePosition
+	24, // 18: kvgate.v1.Request.cache_change:type_name -> kvgate.v1.CacheChange
+	7,  // 19: kvgate.v1.Response.results:type_name -> kvgate.v1.Result
+	7,  // 20: kvgate.v1.Response.failure:type_name -> kvgate.v1.Result
+	16, // 21: kvgate.v1.Response.load:type_name -> kvgate.v1.Load
+	14, // 22: kvgate.v1.Response.read_evidence:type_name -> kvgate.v1.ReadEvidence
+	25, // 23: kvgate.v1.Response.cache_report:type_name -> kvgate.v1.CacheReport
+	17, // 24: kvgate.v1.Load.shed_report:type_name -> kvgate.v1.ShedReport
+	6,  // 25: kvgate.v1.ShardLeader.hash_range:type_name -> kvgate.v1.HashRange
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_data_proto_init() }
@@ -2704,6 +2751,7 @@ func file_internal_wire_data_proto_init() {
 	if File_internal_wire_data_proto != nil {
 		return
 	}
+	file_internal_wire_cache_proto_init()
 	file_internal_wire_data_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_wire_data_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}

@@ -282,6 +282,8 @@ func (m *Request) CloneVT() *Request {
 	r.StartedActionCount = m.StartedActionCount
 	r.RefusedActionCount = m.RefusedActionCount
 	r.ShardKey = m.ShardKey.CloneVT()
+	r.CachePosition = m.CachePosition.CloneVT()
+	r.CacheChange = m.CacheChange.CloneVT()
 	r.OpaqueIdRetentionHours = m.OpaqueIdRetentionHours
 	r.RejectsOpaqueIds = m.RejectsOpaqueIds
 	r.UnrecordedIndex = m.UnrecordedIndex
@@ -383,6 +385,7 @@ func (m *Response) CloneVT() *Response {
 	r := new(Response)
 	r.Failure = m.Failure.CloneVT()
 	r.Load = m.Load.CloneVT()
+	r.CacheReport = m.CacheReport.CloneVT()
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Result, len(rhs))
 		for k, v := range rhs {
@@ -989,6 +992,12 @@ func (this *Request) EqualVT(that *Request) bool {
 	if !this.ShardKey.EqualVT(that.ShardKey) {
 		return false
 	}
+	if !this.CachePosition.EqualVT(that.CachePosition) {
+		return false
+	}
+	if !this.CacheChange.EqualVT(that.CacheChange) {
+		return false
+	}
 	if this.OpaqueIdRetentionHours != that.OpaqueIdRetentionHours {
 		return false
 	}
@@ -1158,6 +1167,9 @@ func (this *Response) EqualVT(that *Response) bool {
 				return false
 			}
 		}
+	}
+	if !this.CacheReport.EqualVT(that.CacheReport) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2123,6 +2135,30 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.CacheChange != nil {
+		size, err := m.CacheChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xea
+	}
+	if m.CachePosition != nil {
+		size, err := m.CachePosition.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.ShardKey != nil {
 		size, err := m.ShardKey.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2537,6 +2573,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CacheReport != nil {
+		size, err := m.CacheReport.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.ReadEvidence) > 0 {
 		for iNdEx := len(m.ReadEvidence) - 1; iNdEx >= 0; iNdEx-- {
@@ -3483,6 +3531,14 @@ func (m *Request) SizeVT() (n int) {
 		l = m.ShardKey.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CachePosition != nil {
+		l = m.CachePosition.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CacheChange != nil {
+		l = m.CacheChange.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.OpaqueIdRetentionHours != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpaqueIdRetentionHours))
 	}
@@ -3599,6 +3655,10 @@ func (m *Response) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CacheReport != nil {
+		l = m.CacheReport.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6018,6 +6078,78 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 300:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CachePosition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CachePosition == nil {
+				m.CachePosition = &CachePosition{}
+			}
+			if err := m.CachePosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 301:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CacheChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CacheChange == nil {
+				m.CacheChange = &CacheChange{}
+			}
+			if err := m.CacheChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 360:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OpaqueIdRetentionHours", wireType)
@@ -6824,6 +6956,42 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReadEvidence = append(m.ReadEvidence, &ReadEvidence{})
 			if err := m.ReadEvidence[len(m.ReadEvidence)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 300:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CacheReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CacheReport == nil {
+				m.CacheReport = &CacheReport{}
+			}
+			if err := m.CacheReport.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10305,6 +10473,78 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 300:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CachePosition", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CachePosition == nil {
+				m.CachePosition = &CachePosition{}
+			}
+			if err := m.CachePosition.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 301:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CacheChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CacheChange == nil {
+				m.CacheChange = &CacheChange{}
+			}
+			if err := m.CacheChange.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 360:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OpaqueIdRetentionHours", wireType)
@@ -11115,6 +11355,42 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReadEvidence = append(m.ReadEvidence, &ReadEvidence{})
 			if err := m.ReadEvidence[len(m.ReadEvidence)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 300:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CacheReport", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CacheReport == nil {
+				m.CacheReport = &CacheReport{}
+			}
+			if err := m.CacheReport.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

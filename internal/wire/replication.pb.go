@@ -133,6 +133,9 @@ type ShardState struct {
 	// The same for the rows of watches, all of which have expired at watch_end_ms.
 	WatchNamespaces uint64 `protobuf:"fixed64,131,opt,name=watch_namespaces,json=watchNamespaces,proto3" json:"watch_namespaces,omitempty"`
 	WatchEndMs      uint64 `protobuf:"varint,132,opt,name=watch_end_ms,json=watchEndMs,proto3" json:"watch_end_ms,omitempty"`
+	// From entry version 5 on. Both halves of a split inherit the grants, and the lower one keeps the log.
+	CacheGrants *CacheGrants `protobuf:"bytes,300,opt,name=cache_grants,json=cacheGrants,proto3" json:"cache_grants,omitempty"`
+	CacheLog    *CacheLog    `protobuf:"bytes,301,opt,name=cache_log,json=cacheLog,proto3" json:"cache_log,omitempty"`
 	// Absent until a namespace has a change feed.
 	Feeds *ShardFeeds `protobuf:"bytes,400,opt,name=feeds,proto3" json:"feeds,omitempty"`
 	// The version of the last change record, and the size of the records of its hour.
@@ -324,6 +327,20 @@ func (x *ShardState) GetWatchEndMs() uint64 {
 		return x.WatchEndMs
 	}
 	return 0
+}
+
+func (x *ShardState) GetCacheGrants() *CacheGrants {
+	if x != nil {
+		return x.CacheGrants
+	}
+	return nil
+}
+
+func (x *ShardState) GetCacheLog() *CacheLog {
+	if x != nil {
+		return x.CacheLog
+	}
+	return nil
 }
 
 func (x *ShardState) GetFeeds() *ShardFeeds {
@@ -2118,11 +2135,11 @@ var File_internal_wire_replication_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/wire/replication.proto\x12\tkvgate.v1\x1a\x1binternal/wire/cluster.proto\x1a\x18internal/wire/data.proto\x1a\x1einternal/wire/feed_state.proto\x1a\x1ainternal/wire/health.proto\x1a\x1dinternal/wire/namespace.proto\"\x8c\x01\n" +
+	"\x1finternal/wire/replication.proto\x12\tkvgate.v1\x1a\x19internal/wire/cache.proto\x1a\x1binternal/wire/cluster.proto\x1a\x18internal/wire/data.proto\x1a\x1einternal/wire/feed_state.proto\x1a\x1ainternal/wire/health.proto\x1a\x1dinternal/wire/namespace.proto\"\x8c\x01\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12<\n" +
-	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\x8d\t\n" +
+	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\xfc\t\n" +
 	"\n" +
 	"ShardState\x120\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -2151,7 +2168,9 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x16hash_header_namespaces\x18\x82\x01 \x01(\x06R\x14hashHeaderNamespaces\x12*\n" +
 	"\x10watch_namespaces\x18\x83\x01 \x01(\x06R\x0fwatchNamespaces\x12!\n" +
 	"\fwatch_end_ms\x18\x84\x01 \x01(\x04R\n" +
-	"watchEndMs\x12,\n" +
+	"watchEndMs\x12:\n" +
+	"\fcache_grants\x18\xac\x02 \x01(\v2\x16.kvgate.v1.CacheGrantsR\vcacheGrants\x121\n" +
+	"\tcache_log\x18\xad\x02 \x01(\v2\x13.kvgate.v1.CacheLogR\bcacheLog\x12,\n" +
 	"\x05feeds\x18\x90\x03 \x01(\v2\x15.kvgate.v1.ShardFeedsR\x05feeds\x12/\n" +
 	"\x13last_change_version\x18\x91\x03 \x01(\x04R\x11lastChangeVersion\x12+\n" +
 	"\x11change_hour_bytes\x18\x92\x03 \x01(\x04R\x0fchangeHourBytes\"\xbc\x02\n" +
@@ -2357,15 +2376,17 @@ var file_internal_wire_replication_proto_goTypes = []any{
 	(*ShardDescriptor)(nil),      // 22: kvgate.v1.ShardDescriptor
 	(*ShardNamespaces)(nil),      // 23: kvgate.v1.ShardNamespaces
 	(*ForceReconfiguration)(nil), // 24: kvgate.v1.ForceReconfiguration
-	(*ShardFeeds)(nil),           // 25: kvgate.v1.ShardFeeds
-	(*ShardKey)(nil),             // 26: kvgate.v1.ShardKey
-	(*HashRange)(nil),            // 27: kvgate.v1.HashRange
-	(*LoadPosition)(nil),         // 28: kvgate.v1.LoadPosition
-	(*Request)(nil),              // 29: kvgate.v1.Request
-	(*NamespaceSet)(nil),         // 30: kvgate.v1.NamespaceSet
-	(*FeedSettings)(nil),         // 31: kvgate.v1.FeedSettings
-	(*Node)(nil),                 // 32: kvgate.v1.Node
-	(NodeCondition)(0),           // 33: kvgate.v1.NodeCondition
+	(*CacheGrants)(nil),          // 25: kvgate.v1.CacheGrants
+	(*CacheLog)(nil),             // 26: kvgate.v1.CacheLog
+	(*ShardFeeds)(nil),           // 27: kvgate.v1.ShardFeeds
+	(*ShardKey)(nil),             // 28: kvgate.v1.ShardKey
+	(*HashRange)(nil),            // 29: kvgate.v1.HashRange
+	(*LoadPosition)(nil),         // 30: kvgate.v1.LoadPosition
+	(*Request)(nil),              // 31: kvgate.v1.Request
+	(*NamespaceSet)(nil),         // 32: kvgate.v1.NamespaceSet
+	(*FeedSettings)(nil),         // 33: kvgate.v1.FeedSettings
+	(*Node)(nil),                 // 34: kvgate.v1.Node
+	(NodeCondition)(0),           // 35: kvgate.v1.NodeCondition
 }
 var file_internal_wire_replication_proto_depIdxs = []int32{
 	21, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
@@ -2375,42 +2396,44 @@ var file_internal_wire_replication_proto_depIdxs = []int32{
 	3,  // 4: kvgate.v1.ShardState.watches:type_name -> kvgate.v1.Watch
 	24, // 5: kvgate.v1.ShardState.pending_reconfiguration:type_name -> kvgate.v1.ForceReconfiguration
 	2,  // 6: kvgate.v1.ShardState.intents:type_name -> kvgate.v1.Intent
-	25, // 7: kvgate.v1.ShardState.feeds:type_name -> kvgate.v1.ShardFeeds
-	26, // 8: kvgate.v1.Intent.shard_key:type_name -> kvgate.v1.ShardKey
-	27, // 9: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
-	28, // 10: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
-	22, // 11: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
-	15, // 12: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.MinLogPosition
-	29, // 13: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
-	30, // 14: kvgate.v1.Command.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
-	31, // 15: kvgate.v1.Command.feeds:type_name -> kvgate.v1.FeedSettings
-	22, // 16: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
-	22, // 17: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
-	8,  // 18: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
-	32, // 19: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
-	33, // 20: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
-	33, // 21: kvgate.v1.Heartbeat.reported_condition:type_name -> kvgate.v1.NodeCondition
-	10, // 22: kvgate.v1.Heartbeat.commit_notices:type_name -> kvgate.v1.CommitNotice
-	8,  // 23: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
-	12, // 24: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
-	13, // 25: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
-	16, // 26: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
-	17, // 27: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
-	22, // 28: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
-	14, // 29: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
-	15, // 30: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.MinLogPosition
-	22, // 31: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
-	22, // 32: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
-	15, // 33: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
-	15, // 34: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
-	8,  // 35: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
-	8,  // 36: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
-	1,  // 37: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	25, // 7: kvgate.v1.ShardState.cache_grants:type_name -> kvgate.v1.CacheGrants
+	26, // 8: kvgate.v1.ShardState.cache_log:type_name -> kvgate.v1.CacheLog
+	27, // 9: kvgate.v1.ShardState.feeds:type_name -> kvgate.v1.ShardFeeds
+	28, // 10: kvgate.v1.Intent.shard_key:type_name -> kvgate.v1.ShardKey
+	29, // 11: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
+	30, // 12: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
+	22, // 13: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
+	15, // 14: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.MinLogPosition
+	31, // 15: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
+	32, // 16: kvgate.v1.Command.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
+	33, // 17: kvgate.v1.Command.feeds:type_name -> kvgate.v1.FeedSettings
+	22, // 18: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
+	22, // 19: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
+	8,  // 20: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
+	34, // 21: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
+	35, // 22: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
+	35, // 23: kvgate.v1.Heartbeat.reported_condition:type_name -> kvgate.v1.NodeCondition
+	10, // 24: kvgate.v1.Heartbeat.commit_notices:type_name -> kvgate.v1.CommitNotice
+	8,  // 25: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
+	12, // 26: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
+	13, // 27: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
+	16, // 28: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
+	17, // 29: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
+	22, // 30: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
+	14, // 31: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
+	15, // 32: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.MinLogPosition
+	22, // 33: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
+	22, // 34: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
+	15, // 35: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
+	15, // 36: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
+	8,  // 37: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
+	8,  // 38: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
+	1,  // 39: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replication_proto_init() }
@@ -2418,6 +2441,7 @@ func file_internal_wire_replication_proto_init() {
 	if File_internal_wire_replication_proto != nil {
 		return
 	}
+	file_internal_wire_cache_proto_init()
 	file_internal_wire_cluster_proto_init()
 	file_internal_wire_data_proto_init()
 	file_internal_wire_feed_state_proto_init()
