@@ -177,6 +177,7 @@ func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [
 			results[requestIndex] = make([]*wire.Result, len(request.Operations))
 		}
 		current := newAppliedRequest(request, needResults)
+		current.isMarked = b.applyCacheChange(request.CacheChange)
 		b.opaqueIDs = opaqueIDOptions{request.OpaqueIdRetentionHours, request.RejectsOpaqueIds, request.UnrecordedIndex}
 		for operationIndex, operation := range request.Operations {
 			// A part that was committed before a restart has applied the first operations.

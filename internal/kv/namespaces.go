@@ -41,7 +41,8 @@ func withdrawRefusedReads(calls []ReadCall, namespaceID uint32) {
 
 // dropNamespaces makes the keys of the namespaces absent. Each replica deletes them later; see FindDroppedKeys.
 func (b *Batch) dropNamespaces(added *wire.NamespaceSet) {
-	if b.state.Namespaces.GetDropped().Covers(added) {
+	// Gateways would go on returning the rows of a granted namespace. The leader withdraws its grant first.
+	if b.state.Namespaces.GetDropped().Covers(added) || b.state.CacheGrants.Intersects(added) {
 		return
 	}
 	next := &wire.ShardNamespaces{Dropped: b.state.Namespaces.GetDropped().Union(added)}

@@ -113,6 +113,7 @@ func (r *redisRows) measureRead(outcome rediscmd.Outcome) int {
 }
 
 func (s *redisState) startRead(v *view, target partition, step readStep) *redisRows {
+	step.call.Recorder.reset()
 	s.readMeter = wire.WorkMeter{LimitBytes: wire.MaxOperationWorkBytes}
 	s.rows = redisRows{view: v, shard: step.call.Shard, target: target, step: step, nowMs: step.call.NowMs, meter: &s.readMeter, startVersion: math.MaxUint64}
 	return &s.rows

@@ -109,6 +109,9 @@ func (r *redisRows) getRow(target partition, sortKey []byte) (rediscmd.Row, bool
 	if !r.observeRow(stored) {
 		stored = layout.Row{}
 	}
+	if call := r.step.call; call != nil && call.Recorder != nil {
+		call.Recorder.recordRow(sortKey, stored, target.namespaceID != r.target.namespaceID)
+	}
 	if !r.chargeRead(sortKey, stored) || stored.Version == 0 {
 		return rediscmd.Row{}, false
 	}

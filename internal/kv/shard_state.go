@@ -33,6 +33,8 @@ func copyState(state *wire.ShardState) *wire.ShardState {
 		RowChecksumCursor:      state.RowChecksumCursor,
 		HashHeaderNamespaces:   state.HashHeaderNamespaces,
 		WatchNamespaces:        state.WatchNamespaces,
+		CacheGrants:            state.CacheGrants,
+		CacheLog:               state.CacheLog,
 		WatchEndMs:             state.WatchEndMs,
 		Feeds:                  state.Feeds,
 		LastChangeVersion:      state.LastChangeVersion,

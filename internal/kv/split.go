@@ -24,6 +24,7 @@ func (b *Batch) Split(split *wire.Split, appliedIndex uint64) *Shard {
 	state := b.state.CloneVT()
 	state.Shard, state.AppliedIndex, state.AppliedTerm = split.Child.CloneVT(), appliedIndex, split.LogTerm
 	state.PendingReconfiguration = nil
+	state.CacheLog = nil
 	keepOwnIntents(state)
 	keepOwnIntents(b.state)
 	b.childStates = append(b.childStates, state)

@@ -48,6 +48,8 @@ type appliedRequest struct {
 	namespace      namespace
 	allowanceBytes int64
 	needsResults   bool
+	// isMarked lets the request change granted partitions. hasUnmarkedWrite is set once a write has been refused for lack of that.
+	isMarked, hasUnmarkedWrite bool
 	// budget covers the results of reads and resolves.
 	budget responseBudget
 }
@@ -66,6 +68,9 @@ func newAppliedRequest(request *wire.Request, needsResults bool) appliedRequest 
 
 // applyOperation returns nil for a read unless the request needs results.
 func (b *Batch) applyOperation(request *appliedRequest, operation *wire.Operation) (*wire.Result, error) {
+	if b.isRefusedAsUnmarked(request, operation) {
+		return unmarkedRefusal, nil
+	}
 	if len(b.state.Intents) > 0 {
 		return b.applyBesideIntents(request, operation)
 	}

@@ -27,6 +27,8 @@ const (
 	tagRequestConcurrency     = 15<<3 | bytesType
 	tagRequestReadQuery       = 50<<3 | bytesType
 	tagRequestShardKey        = 220<<3 | bytesType
+	tagRequestCachePosition   = 300<<3 | bytesType
+	tagRequestCacheChange     = 301<<3 | bytesType
 	tagOperationType          = 1<<3 | varintType
 	tagOperationPartitionKey  = 2<<3 | bytesType
 	tagOperationSortKey       = 3<<3 | bytesType
@@ -98,6 +100,7 @@ func (a *Arena) decodeRequest(payload []byte, isFromClient bool) (*Request, erro
 			spareCalls -= operations[0].CallCount() - 1
 			operations = operations[1:]
 		case isFromClient && (reader.tag == tagRequestReadQuery || reader.tag == tagRequestConcurrency || reader.tag == tagRequestShardKey):
+		case isFromClient && reader.tag == tagRequestCachePosition, reader.tag == tagRequestCacheChange:
 		case reader.tag == tagRequestReadQuery:
 			queryBytes += len(reader.getBytes())
 			if reader.checkSize("read_query", queryBytes, maxReadQueryBytes); reader.err == nil {

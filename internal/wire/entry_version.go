@@ -53,6 +53,9 @@ func (x *Command) CheckDecodable() error {
 		if len(request.unknownFields) > 0 {
 			return fmt.Errorf("request has unknown fields=%.32x", request.unknownFields)
 		}
+		if request.CacheChange != nil && !RuleCacheGrants.IsActive(x.EntryVersion) {
+			return fmt.Errorf("command of entry_version=%d has a cache_change", x.EntryVersion)
+		}
 		if (request.OpaqueIdRetentionHours != 0 || request.RejectsOpaqueIds) && !RuleOpaqueIDPolicy.IsActive(x.EntryVersion) {
 			return fmt.Errorf("command of entry_version=%d has a policy for opaque request IDs", x.EntryVersion)
 		}

@@ -3,6 +3,12 @@ package wire
 // IsQuorumReplica reports whether the evidence is from a replica that may take part in a quorum read.
 func (x *ReadEvidence) IsQuorumReplica() bool { return x.GetReplicaId() != 0 }
 
+// ConfirmsTerm takes evidence that ProvesCurrent accepts, and reports whether data is from a leader that had no successor when the
+// read arrived.
+func ConfirmsTerm(data, second *ReadEvidence) bool {
+	return data.LeaderTerm != 0 && second.Term <= data.LeaderTerm
+}
+
 // ProvesCurrent reports whether the results that data describes are linearizable. first and second are the
 // evidence of two replicas of data's shard, sampled after the read arrived. One of them is data itself, unless
 // the results are a gateway's copy from an earlier read. See journal/quorum-reads.md.
@@ -17,7 +23,7 @@ func ProvesCurrent(data, first, second *ReadEvidence) bool {
 		return false
 	case data.ExpiresAtMs != 0 && data.ExpiresAtMs <= max(first.TimeMs, second.TimeMs):
 		return false
-	case data == first && data.LeaderTerm != 0 && second.Term <= data.LeaderTerm:
+	case data == first && ConfirmsTerm(data, second):
 		// No later leader existed when the read arrived, so writes that are still in flight do not matter.
 		return true
 	}

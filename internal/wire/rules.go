@@ -69,6 +69,7 @@ const (
 	RuleHashHeader       Rule = EntryVersion5 // EXPIRE and PERSIST of a Redis hash write its header, and none of its fields.
 	RuleWatchRows        Rule = EntryVersion5 // A watch is a row, so no other watch displaces it, and a stamp counts a bounded number of rows.
 	RuleAppend           Rule = EntryVersion5 // OpAppend exists, and a put that creates such a sort key raises the counter of versions.
+	RuleCacheGrants      Rule = EntryVersion5 // A shard has cache grants, and refuses an unmarked change of a granted partition.
 	RuleChangeFeed       Rule = EntryVersion5 // A command can start a namespace's feed, and each of its writes then stores a change.
 	RuleOpaqueIDPolicy   Rule = EntryVersion5 // A request can reject new opaque request IDs, or give their records an expiry hour.
 	RuleExpiryRequests   Rule = EntryVersion5 // A replica stores up to which key it has filed expiry requests.

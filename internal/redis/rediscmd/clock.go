@@ -9,6 +9,9 @@ type clock struct {
 	usesClock, usesLag bool
 }
 
+// HasReadClock reports whether the replies of the last program depend on its time.
+func (c *clock) HasReadClock() bool { return c.usesClock }
+
 func (c *clock) readClockMs() int64 {
 	c.usesClock = true
 	return c.nowMs
