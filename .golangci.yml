@@ -33,7 +33,7 @@ linters:
             - pkg: github.com/kiwave/kvgate
               desc: this package imports no other kvgate package than monotonic and fairqueue
         wire-only:
-          files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/httpapi/**", "**/internal/redis/resp/**", "**/internal/redis/rediscmd/**", "**/internal/redis/resp3/**", "**/internal/redis/scriptrun/**", "**/internal/health/**", "!$test"]
+          files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/cachelog/**", "**/internal/httpapi/**", "**/internal/redis/resp/**", "**/internal/redis/rediscmd/**", "**/internal/redis/resp3/**", "**/internal/redis/scriptrun/**", "**/internal/health/**", "!$test"]
           list-mode: lax
           allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/admission, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/redis/rediscmd, github.com/kiwave/kvgate/internal/redis/redisscript, github.com/kiwave/kvgate/internal/redis/resp3, github.com/kiwave/kvgate/internal/redis/scriptrun, github.com/kiwave/kvgate/internal/quota, github.com/kiwave/kvgate/internal/monotonic, github.com/kiwave/kvgate/internal/transport/eventloop]
           deny:
@@ -77,7 +77,9 @@ linters:
             - github.com/kiwave/kvgate/internal/balancer
             - github.com/kiwave/kvgate/internal/batchorder
             - github.com/kiwave/kvgate/internal/contexttime
+            - github.com/kiwave/kvgate/internal/cachelog
             - github.com/kiwave/kvgate/internal/gateway/
+            - github.com/kiwave/kvgate/internal/redis/rediscmd
             - github.com/kiwave/kvgate/internal/quota
             - github.com/kiwave/kvgate/internal/health
             - github.com/kiwave/kvgate/internal/schedulerdelay
