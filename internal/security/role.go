@@ -39,6 +39,7 @@ var allowedMethods = map[Role]map[Role][]wire.Method{
 			wire.Method_METHOD_PEER_BATCH,
 			wire.Method_METHOD_CONFIRM_TERMS,
 			wire.Method_METHOD_HEARTBEAT,
+			wire.Method_METHOD_CACHE_LOG,
 			wire.Method_METHOD_SNAPSHOT,
 			wire.Method_METHOD_EXECUTE,
 			wire.Method_METHOD_WATCH_CLUSTER_STATE,

@@ -33,7 +33,7 @@ type execution struct {
 	diskWork   func()
 	// usesLog is set once a part goes through a log.
 	usesLog bool
-	// isDelayUnrelated is set if a part runs a script or waits for an intent, which is no sign of load.
+	// isDelayUnrelated is set if a part runs a script, or waits for an intent or an invalidation, which is no sign of load.
 	isDelayUnrelated atomic.Bool
 	deadline         time.Time
 	span             *tracing.Span
@@ -45,6 +45,8 @@ type execution struct {
 	results  []*wire.Result
 	// evidence answers request.ReadQuery.
 	evidence []*wire.ReadEvidence
+	// fills is nil unless the request has a cache position.
+	fills *fillReport
 	// unfinished counts the parts, plus one while they are being created.
 	unfinished atomic.Int32
 }
@@ -68,7 +70,7 @@ func (w *writeSet) add(index int) {
 }
 
 func (w *writeSet) finish(results []*wire.Result) {
-	if !slices.ContainsFunc(results, isIntentRefusal) {
+	if !slices.ContainsFunc(results, isRepeatedRefusal) {
 		w.returnResults(results)
 		return
 	}
@@ -114,7 +116,7 @@ func (n *Node) handleExecute(call *transport.Call) {
 		return
 	}
 	if request.ReadQuery != nil && len(request.Operations) == 0 {
-		n.answerReadQuery(call, request.ReadQuery)
+		n.answerReadQuery(call, request)
 		return
 	}
 	if failure := request.CheckShardKey(); failure != nil {
@@ -122,6 +124,9 @@ func (n *Node) handleExecute(call *transport.Call) {
 		return
 	}
 	e := &execution{node: n, call: call, request: request, deadline: call.ReceivedAt.Add(request.Timeout())}
+	if request.CachePosition != nil {
+		e.fills = &fillReport{}
+	}
 	e.span = tracing.StartSpan(n.config.Tracer, "kvgate.storage/Execute", request, call.ReceivedAt)
 	// The controller must keep working during an overload.
 	if request.NamespaceId != wire.MetadataNamespaceID {
@@ -261,6 +266,9 @@ func (e *execution) reply(response *wire.Response) {
 	if report := e.request.ConcurrencyReport; report != nil {
 		response.Load.FleetMeanConcurrency = e.node.gateways.load.exchangeReport(now, report, len(e.node.gateways.list.load().GetAddresses()))
 	}
+	if e.fills != nil && response.Failure == nil {
+		response.CacheReport = e.node.completeCacheReport(&e.fills.CacheReport, e.request)
+	}
 	e.call.Reply(response)
 	e.memory.charge.Release()
 	e.call.Arena.Release()
@@ -289,6 +297,7 @@ func (w writeRouter) submit() {
 		e := writes.execution
 		writes.Request.MaxResponseBytes = uint32(max(e.request.ResponseBudget()/len(w), 1))
 		e.unfinished.Add(1)
+		e.excludeInvalidationWait(writes)
 		e.node.submitWrite(member, &writes.Write)
 	}
 }
@@ -298,7 +307,7 @@ func (n *Node) submitWrite(member *replica.Replica, write *replica.Write) {
 	if refusal := n.admitWrites(member, write.Request); refusal != nil {
 		n.metrics.countRefusedWrites(refusal.Code, len(write.Request.Operations))
 		write.Fail(refusal)
-	} else {
+	} else if !n.invalidations.InterceptWrite(member, write) {
 		member.SubmitWrite(write)
 	}
 }

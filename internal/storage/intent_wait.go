@@ -56,19 +56,20 @@ func (n *Node) checkIntentOperation(member *replica.Replica, operation *wire.Ope
 	return nil
 }
 
-func isIntentRefusal(result *wire.Result) bool {
-	return result.Code == wire.CodeUnavailable && result.HasCause(wire.CauseIntent)
+// isRepeatedRefusal reports whether the leader proposes the operation again. A cache grant can overtake a write, which is then marked.
+func isRepeatedRefusal(result *wire.Result) bool {
+	return result.Code == wire.CodeUnavailable && (result.HasCause(wire.CauseIntent) || result.HasCause(wire.CauseUnmarked))
 }
 
-// repeatAfterIntents blocks until the operations of write that intents have refused have applied, or cannot wait any longer. It
-// replaces their results.
+// repeatAfterIntents blocks until the operations of write for which isRepeatedRefusal is true have applied, or cannot wait any
+// longer. It replaces their results.
 func (n *Node) repeatAfterIntents(member *replica.Replica, write *replica.Write, results []*wire.Result) {
 	namespaceID, deadline := write.Request.NamespaceId, time.Now().Add(min(maxIntentWait, time.Until(write.Deadline)/2))
 	for {
 		var indexes []int
 		var operations []*wire.Operation
 		for index, result := range results {
-			if isIntentRefusal(result) {
+			if isRepeatedRefusal(result) {
 				indexes, operations = append(indexes, index), append(operations, write.Request.Operations[index])
 			}
 		}
@@ -148,7 +149,12 @@ func (e *execution) waitForListedIntents(indexes []int) []int {
 
 // divertLockedReads sends the reads of partitions with a prepared write through the log, where they wait for it.
 func (s *readSet) divertLockedReads() {
-	if !slices.ContainsFunc(s.shards, func(read shardRead) bool { return len(read.state.Intents) > 0 }) {
+	// A copy of a shardRead would race with the confirmations.
+	hasIntents := false
+	for index := range s.shards {
+		hasIntents = hasIntents || len(s.shards[index].state.Intents) > 0
+	}
+	if !hasIntents {
 		return
 	}
 	for index, target := range s.targets {

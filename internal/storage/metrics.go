@@ -7,6 +7,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/health"
+	"github.com/kiwave/kvgate/internal/storage/invalidation"
 	"github.com/kiwave/kvgate/internal/storage/replica"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -16,6 +17,7 @@ type metrics struct {
 	replicas                       replica.Metrics
 	scripts, scriptConflicts       prometheus.Counter
 	intentWaits, recoveredIntents  prometheus.Counter
+	invalidations                  invalidation.Metrics
 	readQueries                    prometheus.Counter
 	confirmRounds                  prometheus.Counter
 	snapshotsSent                  prometheus.Counter
@@ -63,7 +65,14 @@ func newMetrics() *metrics {
 	}
 	m.latency = newHistogram("request_duration", "Time from the arrival of an admitted request to its response.")
 	m.syncDuration = newHistogram("log_sync_duration", "Time to write and fsync one group of Raft log records.")
-	m.collectors = append(m.collectors, refusedWrites, m.latency, m.syncDuration)
+	invalidationWait := newHistogram("cache_invalidation_wait", "Time for which a write to a cached partition waited for its invalidation.")
+	m.invalidations = invalidation.Metrics{
+		Invalidations: newCounter("cache_invalidations", "Keys that this node's leaders have invalidated in the gateways' caches."),
+		Batches:       newCounter("cache_log_batches", "Batches of the invalidation log that this node has committed as its leader."),
+		RefusedWrites: newCounter("cache_refused_writes", "Operations that were refused because their invalidation took too long."),
+		Wait:          invalidationWait,
+	}
+	m.collectors = append(m.collectors, refusedWrites, m.latency, m.syncDuration, invalidationWait)
 	return m
 }
 
@@ -101,6 +110,8 @@ func (m *metrics) register(n *Node) {
 	addGauge("request_buffer_bytes", "Memory held by requests.", n.limiter.Requests.Used)
 	addGauge("response_buffer_bytes", "Memory held by responses.", n.limiter.Responses.Used)
 	addGauge("disk_free_bytes", "Free space in the data directory.", func() int64 { return int64(n.disk.freeBytes.Load()) })
+	addGauge("cache_log_position", "Position in the invalidation log; 0 if the node has none, and so validates no cached read.",
+		func() int64 { return int64(n.invalidations.GetPosition()) })
 	addGauge("log_pending_bytes", "Log records that wait for the disk.", n.log.PendingBytes)
 	addGauge("recovering_replicas", "Replicas that have restarted and wait for answers from the other voters.", n.countRecoveringReplicas)
 	addGauge("unreachable_peers", "Nodes that do not answer the heartbeats of this one, and share a shard with it or did when they became silent.", n.countUnreachablePeers)

@@ -33,16 +33,20 @@ func (n *Node) collectEvidence(arena *wire.Arena, query *wire.ReadQuery) []*wire
 
 // answerReadQuery serves a request without operations. Like a leader's confirmation it reads only memory,
 // so it bypasses the limits and the queue.
-func (n *Node) answerReadQuery(call *transport.Call, query *wire.ReadQuery) {
+func (n *Node) answerReadQuery(call *transport.Call, request *wire.Request) {
 	n.metrics.readQueries.Inc()
-	call.Reply(&wire.Response{
-		ReadEvidence: n.collectEvidence(call.Arena, query),
+	response := &wire.Response{
+		ReadEvidence: n.collectEvidence(call.Arena, request.ReadQuery),
 		Load: &wire.Load{
 			ResidenceUs:  uint32(time.Since(call.ReceivedAt).Microseconds()),
 			ShedReport:   convertReport(n.admission.GetReport()),
 			FullShardIds: n.getFullShardIDs(),
 		},
-	})
+	}
+	if request.CachePosition != nil {
+		response.CacheReport = n.completeCacheReport(&wire.CacheReport{}, request)
+	}
+	call.Reply(response)
 	call.Arena.Release()
 }
 
@@ -67,6 +71,7 @@ func (s *readSet) finishQuorumRead() {
 			continue
 		}
 		e.results[target.operationIndex] = call.Result
+		s.recordFill(index)
 		evidence.ExpiresAtMs = kv.SelectEarlierExpiry(evidence.ExpiresAtMs, call.ExpiresAtMs)
 	}
 	e.finishPart()

@@ -58,6 +58,8 @@ type shardRead struct {
 
 type readTarget struct {
 	operationIndex, shardIndex int32
+	// mayFill means that the gateway may cache the result, unless that expires.
+	mayFill bool
 }
 
 var (
@@ -99,7 +101,10 @@ func (s *readSet) add(table *replica.Table, position int, hash uint64, operation
 		Shard: read.shard, Hash: hash, Operation: e.request.Operations[operationIndex], NowMs: read.nowMs, TTLStartMs: read.ttlStartMs,
 		Reserver: &e.memory, ReplyReserver: &e.memory,
 	})
-	s.targets = append(s.targets, readTarget{int32(operationIndex), shardIndex})
+	s.targets = append(s.targets, readTarget{operationIndex: int32(operationIndex), shardIndex: shardIndex})
+	if e.fills != nil {
+		s.prepareFill()
+	}
 }
 
 func (s *readSet) execute() {
@@ -247,6 +252,7 @@ func (s *readSet) finish() {
 			}
 		default:
 			e.results[target.operationIndex] = s.calls[index].Result
+			s.recordFill(index)
 		}
 	}
 	throughLog.submit()

@@ -97,7 +97,7 @@ func (n *Node) executeThroughLog(
 	request := &wire.Request{NamespaceId: namespace.Id, ShardKey: namespace.ShardKey, Operations: []*wire.Operation{operation}}
 	startedAt := time.Now()
 	results := n.proposeAndWait(member, request, deadline)
-	if results[0].Code == wire.CodeOK {
+	if results[0].Code == wire.CodeOK && !kv.NeedsMark(member.GetState(), namespace.Id, operation) {
 		n.admission.ObserveDelay(time.Now(), admission.Writes, time.Since(startedAt))
 	}
 	n.repeatAfterIntents(member, &replica.Write{Request: request, Deadline: deadline}, results)

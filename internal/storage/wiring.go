@@ -115,6 +115,9 @@ func (n replicaHost) CanAppend() bool { return n.canAppend() }
 
 func (n replicaHost) CanFit(sizeBytes int) bool { return n.canFit(sizeBytes) }
 
-func (n replicaHost) ObserveLeadershipChange() { n.leadershipChanged.Notify() }
+func (n replicaHost) ObserveLeadershipChange() {
+	n.leadershipChanged.Notify()
+	n.invalidations.ObserveLeadershipChange()
+}
 
 func (n replicaHost) IsReclaimingSpace() bool { return n.isReclaimingSpace() }

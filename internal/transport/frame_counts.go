@@ -27,7 +27,7 @@ func (c FrameClass) String() string {
 func classifyMethod(method wire.Method) FrameClass {
 	switch method {
 	case wire.Method_METHOD_EXECUTE, wire.Method_METHOD_PEER_BATCH, wire.Method_METHOD_CONFIRM_TERMS,
-		wire.Method_METHOD_READ_CHANGES, wire.Method_METHOD_WAIT_FOR_CHANGE:
+		wire.Method_METHOD_READ_CHANGES, wire.Method_METHOD_WAIT_FOR_CHANGE, wire.Method_METHOD_CACHE_LOG:
 		return FramesData
 	case wire.Method_METHOD_PROBE, wire.Method_METHOD_PROBE_STORAGE, pingMethod:
 		return FramesProbe

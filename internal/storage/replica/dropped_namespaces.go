@@ -3,12 +3,14 @@ package replica
 import "github.com/kiwave/kvgate/internal/wire"
 
 // proposeDrop copies the dropped namespaces of the cluster's configuration into the shard, and reports whether it has
-// proposed that. It waits for the migration of records, whose steps need the same records on every replica.
+// proposed that. It waits for the migration of records, whose steps need the same records on every replica, and for
+// the withdrawal of their cache grants.
 func (r *Replica) proposeDrop(current *Leadership) bool {
 	state := r.GetState()
 	dropped := r.host.ClusterState().GetConfig().GetDroppedNamespaces()
 	if r.ShardID == wire.MetadataShardID || state.Namespaces.GetDropped().Covers(dropped) ||
-		!wire.RuleNamespaceLifeCycle.IsActive(state.EntryVersion) || len(state.RecordMigrationCursor) > 0 {
+		!wire.RuleNamespaceLifeCycle.IsActive(state.EntryVersion) || len(state.RecordMigrationCursor) > 0 ||
+		state.CacheGrants.Intersects(dropped) {
 		return false
 	}
 	for _, own := range r.proposals.inFlight {

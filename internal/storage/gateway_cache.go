@@ -1,0 +1,96 @@
+package storage
+
+import (
+	"slices"
+
+	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/storage/invalidation"
+	"github.com/kiwave/kvgate/internal/storage/replica"
+	"github.com/kiwave/kvgate/internal/wire"
+)
+
+// These limits bound the rows that the Redis reads of one request return for the gateway's cache.
+const (
+	maxRecordedReadCount = 64
+	maxReportedRowBytes  = 2 * wire.MaxCachedValueBytes
+)
+
+func (n *Node) newInvalidationService() *invalidation.Service {
+	return invalidation.New(invalidation.Config{
+		NodeID:      n.id,
+		Incarnation: n.incarnation,
+		Replicas:    n.replicas,
+		Store:       n.store,
+		Network:     n.config.Network,
+		Loops:       n.config.Loops,
+		Scope:       n.scope,
+		Logger:      n.logger,
+		Metrics:     n.metrics.invalidations,
+	}, invalidationHost{n})
+}
+
+// invalidationHost implements invalidation.Host.
+type invalidationHost struct{ *Node }
+
+func (n invalidationHost) CanAppend() bool { return n.canAppend() }
+
+func (n invalidationHost) SubmitWrite(member *replica.Replica, write *replica.Write) {
+	member.SubmitWrite(write)
+}
+
+// fillReport is what a request's reads tell the gateway's cache. Only its readSet changes it.
+type fillReport struct {
+	wire.CacheReport
+	recordedReadCount, rowBytes int
+}
+
+// prepareFill must precede the read of the last call that s.add has added.
+func (s *readSet) prepareFill() {
+	e, last := s.execution, len(s.calls)-1
+	call, target := &s.calls[last], &s.targets[last]
+	read, isProgram := &s.shards[target.shardIndex], call.Operation.Type == wire.OpRedisRead
+	if read.leadership == nil || call.Operation.Type != wire.OpGet && (!isProgram || e.fills.recordedReadCount == maxRecordedReadCount) {
+		return
+	}
+	target.mayFill = e.node.invalidations.MayFill(read.replica, e.request.NamespaceId, call.Operation)
+	if target.mayFill && isProgram {
+		call.Recorder = &kv.RowRecorder{}
+		e.fills.recordedReadCount++
+	}
+}
+
+// recordFill follows the release of the result of the call at index.
+func (s *readSet) recordFill(index int) {
+	call, target, fills := &s.calls[index], s.targets[index], s.execution.fills
+	switch {
+	case !target.mayFill || s.shards[target.shardIndex].superseded:
+	case call.Recorder == nil && call.Result.IsCacheable():
+		fills.CacheableIndexes = append(fills.CacheableIndexes, uint32(target.operationIndex))
+	case call.Recorder != nil && call.Result.Code == wire.CodeOK:
+		for _, row := range call.Recorder.Rows {
+			row.OperationIndex = uint32(target.operationIndex)
+			fills.rowBytes += row.SizeVT()
+			if fills.rowBytes <= maxReportedRowBytes {
+				fills.Rows = append(fills.Rows, row)
+			}
+		}
+	}
+}
+
+// completeCacheReport samples the node's position for a request that has a cache position.
+func (n *Node) completeCacheReport(report *wire.CacheReport, request *wire.Request) *wire.CacheReport {
+	report.NodeId = n.id
+	report.Update = n.invalidations.BuildUpdate(request.CachePosition)
+	return report
+}
+
+// excludeInvalidationWait keeps the wait for the invalidation log out of the node's load signal. One slow pair of nodes would otherwise
+// make every node shed.
+func (e *execution) excludeInvalidationWait(writes *writeSet) {
+	state := writes.member.GetState()
+	if !state.GetCacheGrants().IsEmpty() && slices.ContainsFunc(writes.Request.Operations, func(operation *wire.Operation) bool {
+		return kv.NeedsMark(state, e.request.NamespaceId, operation)
+	}) {
+		e.isDelayUnrelated.Store(true)
+	}
+}
