@@ -318,7 +318,7 @@ func (r *changeRead) readPage(ctx context.Context) *wire.ReadChangesResponse {
 // prepareChangeReadLocked routes an operation of a changeRead. A cursor has a meaning only under the ID of its namespace.
 func (e *execution) prepareChangeReadLocked(index int) {
 	e.tasks[index].hash = e.tasks[index].operation.RoutingHash(nil)
-	if e.namespaceID != e.resources.changeNamespaceID {
+	if e.namespace.Id != e.resources.changeNamespaceID {
 		e.setResultLocked(index, wire.NewRefusal(wire.CodeUnavailable, unavailableRetryAfter, "the namespace has just been replaced"))
 	}
 }

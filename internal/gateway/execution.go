@@ -15,11 +15,11 @@ import (
 // execution is one admitted request. It is driven by storage responses, one timer and view changes,
 // each of which locks mutex and ends with unlockAndContinue.
 type execution struct {
-	gateway     *Gateway
-	request     *wire.Request
-	namespaceID uint32
-	callCount   int
-	info        admission.RequestInfo
+	gateway   *Gateway
+	request   *wire.Request
+	namespace *wire.Namespace
+	callCount int
+	info      admission.RequestInfo
 	// level is the shedding level under which the request was admitted.
 	level      float32
 	resources  resources
@@ -50,6 +50,8 @@ type execution struct {
 	// lastFailure says why a task was most recently parked.
 	lastFailure string
 	quorum      quorumState
+	// cached is nil unless the request reads a declared partition.
+	cached *cachedReads
 }
 
 // task is one operation on its way to one shard.
@@ -71,7 +73,9 @@ type task struct {
 	// isLeaderOnly means that the task counts in quorumState.leaderOnlyCount, and isLate that it is hedged.
 	isLeaderOnly, isLate bool
 	// isResized means that the read has been sent again with a reservation, of which reservedBytes is unused.
-	isResized     bool
+	isResized bool
+	// isDeclared means that the read is one of execution.cached.
+	isDeclared    bool
 	reservedBytes int32
 }
 
@@ -92,6 +96,7 @@ func (e *execution) start(now time.Time) {
 	}
 	e.refuseWritesIfShardIsFullLocked(now)
 	if e.gateway.addExecution(e) {
+		e.lookUpCacheLocked(now)
 		e.startQuorumReadsLocked(now)
 		e.dispatchLocked(now)
 	} else {
@@ -154,7 +159,7 @@ func (e *execution) abortLocked(reason string) {
 		task := &e.tasks[index]
 		switch task.state {
 		case readplan.TaskFinished:
-		case readplan.TaskHeld:
+		case readplan.TaskHeld, readplan.TaskCached:
 			e.setResultLocked(index, wire.NewUnanswered(task.operation, reason+" before two replicas answered"))
 		case readplan.TaskInFlight:
 			message := fmt.Sprintf("%s before storage node %s answered", reason, task.frame.node.address)
@@ -199,6 +204,9 @@ func (e *execution) unlockAndContinue(now time.Time) {
 		e.mutex.Unlock()
 		return
 	}
+	if e.cached != nil && e.cached.hitCount > 0 {
+		e.advanceHitsLocked(now)
+	}
 	if e.pendingCount > 0 {
 		e.armTimerLocked(now)
 		e.mutex.Unlock()
@@ -216,7 +224,11 @@ func (e *execution) unlockAndContinue(now time.Time) {
 
 func (e *execution) armTimerLocked(now time.Time) {
 	wakeAt := e.deadline
-	for _, dueAt := range [...]time.Time{e.retryAt, e.getCheckTimeLocked()} {
+	var validationCheckAt time.Time
+	if e.cached != nil {
+		validationCheckAt = e.cached.checkAt
+	}
+	for _, dueAt := range [...]time.Time{e.retryAt, e.getCheckTimeLocked(), validationCheckAt} {
 		if !dueAt.IsZero() && dueAt.Before(wakeAt) {
 			wakeAt = dueAt
 		}
@@ -245,5 +257,5 @@ func (e *execution) finish(now time.Time) {
 	e.span.End(response, e.getQueueDelay(e.startedAt))
 	e.reply(response)
 	// The runtime keeps a stopped timer, and with it e, for a while. Nothing reads these once e is finished.
-	e.request, e.reply, e.tasks, e.results = nil, nil, nil, nil
+	e.request, e.reply, e.tasks, e.results, e.cached = nil, nil, nil, nil, nil
 }

@@ -30,6 +30,8 @@ type frame struct {
 	sentAt    time.Time
 	// expiresAt is the deadline that the node was given.
 	expiresAt time.Time
+	// cachePosition is that of the request.
+	cachePosition *wire.CachePosition
 }
 
 // sendAssignmentsLocked sends one frame per node. A counting sort keeps the request order.
@@ -80,12 +82,13 @@ func countFittingOperations(operations []*wire.Operation) int {
 
 func (e *execution) newStorageRequest(now time.Time, clusterID uint64) *wire.Request {
 	request := &wire.Request{
-		ClusterId:    clusterID,
-		CredentialId: e.request.CredentialId,
-		NamespaceId:  e.namespaceID,
-		ShardKey:     e.request.ShardKey,
-		Tenant:       e.request.Tenant,
-		TraceParent:  e.span.TraceParent(),
+		ClusterId:     clusterID,
+		CredentialId:  e.request.CredentialId,
+		NamespaceId:   e.namespace.Id,
+		ShardKey:      e.request.ShardKey,
+		CachePosition: e.getCachePosition(),
+		Tenant:        e.request.Tenant,
+		TraceParent:   e.span.TraceParent(),
 	}
 	e.describeAction(request)
 	remaining := e.deadline.Sub(now)
@@ -104,6 +107,7 @@ func (e *execution) sendFrameLocked(now time.Time, node *storageNode, request *w
 		return
 	}
 	frame := &frame{node: node, taskIndexes: taskIndexes, taskCount: len(taskIndexes), sentAt: now, expiresAt: now.Add(request.Timeout())}
+	frame.cachePosition = request.CachePosition
 	for _, index := range taskIndexes {
 		e.tasks[index].state = readplan.TaskInFlight
 		e.tasks[index].frame = frame
@@ -172,6 +176,8 @@ func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
 		e.dispatchLocked(now)
 	default:
 		e.gateway.recordResponse(now, frame.node, frame.sentAt, response, !e.quorum.hasLeaderOnly, e.isLargeTransfer(response, len(payload)))
+		e.recordCacheReportLocked(response)
+		e.fillFromLeaderPathLocked(frame, response)
 		isRetained, pendingCount := e.retainResponseLocked(now, frame, response, len(payload)+response.MeasureDecodedLists()), e.pendingCount
 		hasParked := e.applyResponseLocked(now, frame, response)
 		if isRetained && e.pendingCount < pendingCount {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/balancer"
+	"github.com/kiwave/kvgate/internal/gateway/rowcache"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/schedulerdelay"
 	"github.com/kiwave/kvgate/internal/telemetry"
@@ -52,6 +53,8 @@ type Config struct {
 	MaxParkTime time.Duration
 	// Reads selects among the ways to read.
 	Reads ReadConfig
+	// CacheBytes bounds the rows that the gateway caches for declared prefixes. 0 selects DefaultCacheBytes.
+	CacheBytes int64
 	// OnConfig, if set, receives each cluster configuration before requests use it, one at a time.
 	OnConfig func(*wire.ClusterConfig)
 	// Limits bounds the calls and bytes of the gateway and of the servers in front of it. A zero field
@@ -93,6 +96,7 @@ type Gateway struct {
 	// fullShardsUntil is the same for the nodes' fullShards.
 	fullShardsUntil atomic.Int64
 	hotPartitions   hotPartitionSet
+	cache           *rowcache.Cache
 	// parked counts the requests that wait for a leader.
 	parked        quota.Destination
 	stateChecks   singleflight.Group
@@ -151,6 +155,7 @@ func New(config Config) (*Gateway, error) {
 	g.silenceDetected = make(chan struct{}, 1)
 	g.startedAt, g.hotPartitions.policy = time.Now(), config.Reads.HotPartitions
 	g.view.Store(newView(&membership{}, topology.NewRoutingTable()))
+	g.cache = rowcache.New(cmp.Or(config.CacheBytes, DefaultCacheBytes))
 	g.metrics = newMetrics(g)
 	if err := g.metrics.register(config.Registerer); err != nil {
 		return nil, err
@@ -173,6 +178,9 @@ func (c *Config) validate() error {
 		if _, _, err := net.SplitHostPort(seed); err != nil {
 			return fmt.Errorf("gateway: Seeds[%d]=%q is not host:port: %w", index, seed, err)
 		}
+	}
+	if c.CacheBytes < 0 {
+		return fmt.Errorf("gateway: CacheBytes=%d is negative", c.CacheBytes)
 	}
 	if c.MaxParkTime < 0 {
 		return fmt.Errorf("gateway: MaxParkTime=%s is negative", c.MaxParkTime)
@@ -216,6 +224,9 @@ func (g *Gateway) handleProbe(call *transport.Call) {
 	}
 	call.Reply(load)
 }
+
+// GetCacheSizeBytes returns the memory that the cached rows take now.
+func (g *Gateway) GetCacheSizeBytes() int64 { return g.cache.GetSizeBytes() }
 
 // Limiter returns the limiter that the servers in front of the gateway must share.
 func (g *Gateway) Limiter() *quota.Limiter { return g.limiter }

@@ -81,7 +81,7 @@ func (s *hotPartitionSet) sampleRequest(namespaceID uint32, tasks []task) {
 	}
 	task := &tasks[rand.IntN(len(tasks))]
 	var id partitionID
-	if task.operation.Type == wire.OpGet {
+	if task.operation.Type == wire.OpGet && !task.isDeclared {
 		id = partitionID{namespaceID, task.hash}
 	}
 	s.mutex.Lock()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/gateway/readplan"
+	"github.com/kiwave/kvgate/internal/gateway/rowcache"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/telemetry"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -39,6 +40,7 @@ type metrics struct {
 	tenantRefusals                    *prometheus.CounterVec
 	refusals                          map[string]prometheus.Counter
 	quorumReads                       [len(readplan.SourceNames)]struct{ served, unproven prometheus.Counter }
+	cacheReads                        [len(cacheOutcomeNames)]prometheus.Counter
 	collectors                        []prometheus.Collector
 }
 
@@ -101,7 +103,23 @@ func newMetrics(g *Gateway) *metrics {
 	addGauge("request_buffer_bytes", "Memory held by requests.", func() float64 { return float64(g.limiter.Requests.Used()) })
 	addGauge("response_buffer_bytes", "Memory held by responses.", func() float64 { return float64(g.limiter.Responses.Used()) })
 	addGauge("cluster_state_version", "Version of the cluster state in use.", func() float64 { return float64(g.view.Load().version) })
+	m.addCacheMetrics(g.cache)
 	return m
+}
+
+func (m *metrics) addCacheMetrics(cache *rowcache.Cache) {
+	const prefix = "kvgate_gateway_cache_"
+	reads := prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: prefix + "reads_total", Help: "Gets and Redis reads of partitions with a cached prefix, by outcome.",
+	}, []string{"outcome"})
+	for outcome, name := range cacheOutcomeNames {
+		m.cacheReads[outcome] = reads.WithLabelValues(name)
+	}
+	size := prometheus.GaugeOpts{Name: prefix + "bytes", Help: "Memory held by cached rows."}
+	resets := prometheus.CounterOpts{Name: prefix + "resets_total", Help: "Times that a gap in the invalidation log emptied the cache."}
+	m.collectors = append(m.collectors, reads,
+		prometheus.NewGaugeFunc(size, func() float64 { return float64(cache.GetSizeBytes()) }),
+		prometheus.NewCounterFunc(resets, func() float64 { return float64(cache.CountResets()) }))
 }
 
 func (m *metrics) register(registerer prometheus.Registerer) error {

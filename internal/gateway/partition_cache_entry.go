@@ -55,13 +55,16 @@ func (s *partitionCacheEntry) GetEvidence() *wire.ReadEvidence { return s.eviden
 // groupCachedReadsLocked returns the request's gets of partition if its snapshot may answer them, or nil. Any
 // other operation on the partition sends them all to the leader, which keeps their order.
 func (e *execution) groupCachedReadsLocked(now time.Time, plan *readPlan, partition *hotPartition) *readplan.Attempt {
-	if partition.id.namespaceID != e.namespaceID {
+	if partition.id.namespaceID != e.namespace.Id {
 		return nil
 	}
 	var taskIndexes []int32
 	for index := range e.tasks {
 		switch task := &e.tasks[index]; {
 		case task.hash != partition.id.hash || e.results[index] != nil:
+		case task.isDeclared:
+			// A read from a snapshot would never fill the cache.
+			return nil
 		case task.operation.Type != wire.OpGet || !bytes.Equal(task.operation.PartitionKey, partition.key):
 			// The next read would otherwise spend a round trip on a validation that fails.
 			if snapshot := partition.snapshot.Load(); snapshot != nil && task.operation.IsWrite() {
@@ -80,7 +83,7 @@ func (e *execution) groupCachedReadsLocked(now time.Time, plan *readPlan, partit
 		// More gets in that frame cost less than two validations.
 		return nil
 	}
-	plan.Cluster.probeLateReplicas(route.ShardID, e.namespaceID)
+	plan.Cluster.probeLateReplicas(route.ShardID, e.namespace.Id)
 	if snapshot == nil || snapshot.shardID != route.ShardID {
 		e.startSnapshotLoad(now, plan, partition)
 		return nil
@@ -95,6 +98,9 @@ func (e *execution) needsNodeLocked(view *view, nodeID uint64) bool {
 	partitions, previousHash := e.gateway.hotPartitions.list(), wire.MetadataHash
 	for index := range e.tasks {
 		hash := e.tasks[index].hash
+		if e.tasks[index].state == readplan.TaskCached {
+			continue
+		}
 		if hash != previousHash && view.table.FindRoute(hash).LeaderNodeID == nodeID &&
 			!slices.ContainsFunc(partitions, func(partition *hotPartition) bool { return partition.id.hash == hash }) {
 			return true

@@ -38,6 +38,8 @@ type quorumFrame struct {
 	pending    transport.Pending
 	sentAt     time.Time
 	hedgeDelay time.Duration
+	// cachePosition is that of the request.
+	cachePosition *wire.CachePosition
 	// isWaiting means that the frame counts at node.waiting.
 	isInFlight, isWaiting bool
 }
@@ -96,7 +98,12 @@ func (e *execution) sendPlanLocked(now time.Time, plan *readPlan) {
 		frame := &frames[index]
 		frame.Frame = planned
 		frame.node = view.nodes[planned.NodeIndex]
-		frame.hedgeDelay = view.getShardHedgeDelay(planned.Parts[0].Attempt.Route.ShardID)
+		frame.cachePosition = request.CachePosition
+		if len(planned.Parts) > 0 {
+			frame.hedgeDelay = view.getShardHedgeDelay(planned.Parts[0].Attempt.Route.ShardID)
+		} else {
+			frame.hedgeDelay = frame.node.timing.getHedgeDelay()
+		}
 		e.quorum.frames = append(e.quorum.frames, frame)
 		query.ShardIds, query.TouchHashCounts, query.TouchHashes = query.ShardIds[:0], query.TouchHashCounts[:0], query.TouchHashes[:0]
 		request.Operations = operations[:0]
@@ -168,6 +175,7 @@ func (e *execution) handleQuorumResponse(frame *quorumFrame, payload []byte, err
 		} else if failure := response.GetFailure(); failure.GetCode().IsRefusal() {
 			e.countRefusals(causeStorage, e.endHeldReadsLocked(frame, failure.CloneVT()))
 		}
+		e.recordCacheReportLocked(response)
 		isRetained, hasReleased := e.recordAnswersLocked(now, frame, response, len(payload))
 		if isRetained {
 			e.resources.arena.Adopt(arena)
@@ -189,7 +197,7 @@ func (e *execution) recordAnswersLocked(now time.Time, frame *quorumFrame, respo
 		isRetained = e.retainAnswersLocked(now, frame, payloadBytes)
 	}
 	for position, part := range frame.Parts {
-		attempt, answer := part.Attempt, readplan.Answer{}
+		attempt, answer, firstIndex := part.Attempt, readplan.Answer{}, int(frame.ReadCount)-len(results)
 		if isComplete {
 			answer.Evidence = evidence[position]
 		}
@@ -205,6 +213,7 @@ func (e *execution) recordAnswersLocked(now time.Time, frame *quorumFrame, respo
 		if !isRetained {
 			answer.Results = nil
 		}
+		e.keepFillsLocked(frame, response, firstIndex, part, answer)
 		if part.RecordAnswer(answer) {
 			// A follower that had deferred the entries is applying them now.
 			e.scheduleCheckLocked(now.Add(minHedgeBackoff << e.quorum.hedgeCount))
@@ -219,6 +228,9 @@ func (e *execution) findProvenResultsLocked(attempt *readplan.Attempt) []*wire.R
 	proof, answer := attempt.FindProof()
 	if proof == readplan.ProofSnapshot {
 		return e.readSnapshotLocked(attempt)
+	}
+	if proof == readplan.ProofTerm {
+		e.storeFillsLocked(answer.Evidence)
 	}
 	if answer.Evidence.GetLeaderTerm() != 0 {
 		attempt.Source = readplan.SourceLeader

@@ -68,7 +68,7 @@ func (e *execution) startQuorumReadsLocked(now time.Time) {
 	if e.pendingCount == 0 || len(e.fanOuts) > 0 {
 		return
 	}
-	g.hotPartitions.sampleRequest(e.namespaceID, e.tasks)
+	g.hotPartitions.sampleRequest(e.namespace.Id, e.tasks)
 	hotPartitions := g.hotPartitions.list()
 	// A write takes longer than a read on any path.
 	mayPair := e.quorum.leaderOnlyCount == 0 && g.config.Reads.Path != ReadPathLeader
@@ -157,7 +157,7 @@ func (e *execution) addDataLocked(plan *readPlan, attempt *readplan.Attempt) boo
 	if e.gateway.config.Reads.Path == ReadPathFollowers {
 		return e.addEveryReplicaLocked(plan, attempt, false)
 	}
-	plan.Cluster.probeLateReplicas(attempt.Route.ShardID, e.namespaceID)
+	plan.Cluster.probeLateReplicas(attempt.Route.ShardID, e.namespace.Id)
 	return plan.AddLeaderData(attempt)
 }
 

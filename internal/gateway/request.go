@@ -111,7 +111,7 @@ func (g *Gateway) startRequest(request *wire.Request, receivedAt, deadline time.
 }
 
 // admit returns the response of a request that fails as a whole, or unknownNamespaceResponse. Otherwise it
-// sets e.info, e.namespaceID and the request's shard key.
+// sets e.info, e.namespace and the request's shard key.
 func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Response {
 	request := e.request
 	callCount := 0
@@ -145,7 +145,7 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	if !found {
 		return unknownNamespaceResponse
 	}
-	e.namespaceID = namespace.Id
+	e.namespace = namespace
 	request.ShardKey = namespace.ShardKey
 	e.info = view.newRequestInfo(request)
 	shedding, timeout := g.computeShedLevels(now, view, &e.info, request), e.deadline.Sub(now)

@@ -158,7 +158,8 @@ func TestStorageRefusesRevokedTokenOfDismissedGateway(t *testing.T) {
 			grant, failure := credentials.AuthenticateToken(secret, time.Now())
 			put := &wire.Operation{Type: wire.OpPut, PartitionKey: []byte("key")}
 			get := &wire.Operation{Type: wire.OpGet, PartitionKey: []byte("key")}
-			for _, operations := range [][]*wire.Operation{{put}, {get}, {get, put, get}} {
+			cachedGet := &wire.Operation{Type: wire.OpGet, PartitionKey: []byte("cached")}
+			for _, operations := range [][]*wire.Operation{{put}, {get}, {get, put, get}, {cachedGet}} {
 				request := &wire.Request{Namespace: "default", Operations: operations}
 				if failure = cmp.Or(failure, grant.AuthorizeRequest(request)); failure != nil {
 					t.Fatalf("the gateway itself rejects the token: %v", failure)
@@ -171,7 +172,16 @@ func TestStorageRefusesRevokedTokenOfDismissedGateway(t *testing.T) {
 				}
 			}
 		}
-		requireCodes(wire.CodeOK)
+		// The last get of each round is a hit in the gateway's cache.
+		config := &wire.ClusterConfig{Namespaces: []*wire.Namespace{{Name: "default", CachedPrefixes: []string{"cached"}}}}
+		_, err = adminclient.ApplyConfig(t.Context(), c.pool, seeds, 0, config, 0)
+		c.requireNoError(err)
+		cachedPut := &wire.Operation{Type: wire.OpPut, PartitionKey: []byte("cached")}
+		dismissed.Execute(t.Context(), &wire.Request{Namespace: "default", Operations: []*wire.Operation{cachedPut}})
+		waitUntil(t, "the gateway caches the row", func() bool {
+			requireCodes(wire.CodeOK)
+			return dismissed.GetCacheSizeBytes() > 0
+		})
 		isPolicyFrozen.Store(true)
 		token.Revoked = true
 		c.commitToken(token)

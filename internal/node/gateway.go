@@ -222,3 +222,6 @@ func (g *Gateway) fetchStatus(ctx context.Context) (*wire.ClusterStatus, error) 
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 	return adminclient.FetchClusterStatus(ctx, g.statusPool, addresses, g.gateway.ClusterID())
 }
+
+// GetCacheSizeBytes returns the memory that the cached rows take now.
+func (g *Gateway) GetCacheSizeBytes() int64 { return g.gateway.GetCacheSizeBytes() }

@@ -3,6 +3,13 @@ package runtimetuning
 // TuneGateway configures a gateway's process.
 func TuneGateway() { gatewayGCPolicy.apply() }
 
+// AddGatewayCache raises the memory limit of TuneGateway by the current size of the gateway's cache.
+func AddGatewayCache(getCacheBytes func() int64) {
+	if gatewayGCPolicy.setsMemoryLimit() {
+		go gatewayGCPolicy.followCacheSize(getCacheBytes)
+	}
+}
+
 // TuneSidecar configures a sidecar's process.
 func TuneSidecar() { sidecarGCPolicy.apply() }
 

@@ -91,11 +91,14 @@ const (
 	ProofNone Proof = iota
 	// ProofSnapshot means that Attempt.Snapshot is current.
 	ProofSnapshot
-	// ProofResults means that the results of a replica are current.
-	ProofResults
+	// ProofTouchIndex means that the results of a replica are current. That may be a deposed leader, which knows none of its
+	// successor's marks, so they must not fill the gateway's cache.
+	ProofTouchIndex
+	// ProofTerm means that the results are from a leader whose term a follower has confirmed.
+	ProofTerm
 )
 
-// FindProof returns the answer whose results are proven, if the proof is ProofResults.
+// FindProof returns the answer whose results are proven, if the proof has one.
 func (a *Attempt) FindProof() (Proof, Answer) {
 	for _, first := range a.answers {
 		for _, second := range a.answers {
@@ -103,7 +106,10 @@ func (a *Attempt) FindProof() (Proof, Answer) {
 				return ProofSnapshot, Answer{}
 			}
 			if first.Results != nil && wire.ProvesCurrent(first.Evidence, first.Evidence, second.Evidence) {
-				return ProofResults, first
+				if wire.ConfirmsTerm(first.Evidence, second.Evidence) {
+					return ProofTerm, first
+				}
+				return ProofTouchIndex, first
 			}
 		}
 	}

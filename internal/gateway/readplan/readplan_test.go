@@ -54,7 +54,7 @@ func TestFirstAttemptSelectsLeaderAndBestFollower(t *testing.T) {
 }
 
 func TestAttemptNeedsFollowerWithoutLaterTerm(t *testing.T) {
-	for followerTerm, expected := range map[uint64]Proof{5: ProofResults, 6: ProofNone} {
+	for followerTerm, expected := range map[uint64]Proof{5: ProofTerm, 6: ProofNone} {
 		attempt, frames := planFirstAttempt(fakeCluster{})
 		data := &wire.ReadEvidence{ReplicaId: 1, Term: 5, LeaderTerm: 5, DataIndex: 7, TouchIndex: 7}
 		frames[0].Parts[0].RecordAnswer(Answer{Evidence: data, Results: []*wire.Result{{}}})
@@ -81,5 +81,16 @@ func TestLateFollowerReleasesTasksOnlyAfterLeaderAnswers(t *testing.T) {
 	frames[0].Parts[0].RecordAnswer(Answer{})
 	if reaction := attempt.HandleLateFrame(now.Add(time.Second), late); !reaction.ReleasesTasks {
 		t.Errorf("reaction=%+v after the leader's answer, expected ReleasesTasks", reaction)
+	}
+}
+
+// A deposed leader knows none of its successor's marks, although its data can be current.
+func TestTouchIndexDoesNotConfirmLeadersTerm(t *testing.T) {
+	attempt, frames := planFirstAttempt(fakeCluster{})
+	data := &wire.ReadEvidence{ReplicaId: 1, Term: 5, LeaderTerm: 5, DataIndex: 7, TouchIndex: 7}
+	frames[0].Parts[0].RecordAnswer(Answer{Evidence: data, Results: []*wire.Result{{}}})
+	frames[1].Parts[0].RecordAnswer(Answer{Evidence: &wire.ReadEvidence{ReplicaId: 2, Term: 6, TouchIndex: 7}})
+	if proof, _ := attempt.FindProof(); proof != ProofTouchIndex {
+		t.Errorf("stale read: proof=%d, expected %d", proof, ProofTouchIndex)
 	}
 }

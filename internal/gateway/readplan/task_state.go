@@ -10,6 +10,8 @@ const (
 	TaskInFlight
 	// TaskHeld belongs to a first attempt.
 	TaskHeld
+	// TaskCached is a hit in the gateway's cache that waits for its validation.
+	TaskCached
 	// TaskPaced is a large read that waits for its tenant's turn.
 	TaskPaced
 	// TaskFinished has its result.
