@@ -77,7 +77,7 @@ var dataPathMutations = []dataPathMutation{
 		gatewaySnapshotPath, " && page.GetDetail().GetResumeAfter() == nil", "",
 	}}},
 	{"share_snapshot_between_namespaces", simPackage, "TestGatewaySnapshotServesOnlyItsNamespace", "wrong row", []substitution{{
-		gatewaySnapshotPath, "partition.id.namespaceID != e.namespaceID", "false",
+		gatewaySnapshotPath, "partition.id.namespaceID != e.namespace.Id", "false",
 	}}},
 
 	{"export_partition_from_two_snapshots", simPackage, exportLossTest, "outdated row", []substitution{{

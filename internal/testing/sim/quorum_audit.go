@@ -151,14 +151,28 @@ type keptRegistry struct{ *prometheus.Registry }
 func (keptRegistry) Unregister(prometheus.Collector) bool { return true }
 
 // CountReads returns the served reads whose data came from source: "leader", "follower" or "cache".
-func (r *ReadCounter) CountReads(source string) (count int) {
+func (r *ReadCounter) CountReads(source string) int {
+	return r.sumCounter("kvgate_gateway_quorum_reads_total", "served", source)
+}
+
+// CountCacheReads returns the reads of cached prefixes that had outcome.
+func (r *ReadCounter) CountCacheReads(outcome string) int {
+	return r.sumCounter("kvgate_gateway_cache_reads_total", outcome)
+}
+
+// sumCounter takes the values of all labels, in the order of their names.
+func (r *ReadCounter) sumCounter(name string, labelValues ...string) (count int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, registry := range r.registries {
 		families, _ := registry.Gather() // The gateway's collectors cannot fail.
 		for _, family := range families {
 			for _, metric := range family.Metric {
-				if family.GetName() == "kvgate_gateway_quorum_reads_total" && metric.Label[0].GetValue() == "served" && metric.Label[1].GetValue() == source {
+				isMatch := family.GetName() == name
+				for index := 0; isMatch && index < len(labelValues); index++ {
+					isMatch = metric.Label[index].GetValue() == labelValues[index]
+				}
+				if isMatch {
 					count += int(metric.Counter.GetValue())
 				}
 			}

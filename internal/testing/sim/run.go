@@ -61,6 +61,8 @@ type Variant struct {
 	HasShardKey bool
 	// HasFeed adds a FeedAudit.
 	HasFeed bool
+	// HasCache adds cached prefixes, which change during the run, and a cacheAudit.
+	HasCache bool
 }
 
 // RunVariantOfSeed is RunSeed for variant.
@@ -68,6 +70,10 @@ func RunVariantOfSeed(t *testing.T, seed uint64, variant Variant, outputDirector
 	drawn := drawSchedule(seed)
 	if drawn.hasFeed = variant.HasFeed; variant.HasShardKey {
 		drawn.options.Namespace = &wire.Namespace{Name: "declared", ShardKey: &wire.ShardKey{Separator: "/", Field: 3}}
+	}
+	if variant.HasCache {
+		drawn.options.Namespace = &wire.Namespace{Name: "declared", ShardKey: drawn.options.Namespace.GetShardKey()}
+		drawn.options.Namespace.CachedPrefixes = []string{""}
 	}
 	return runDrawnSeed(t, drawn, outputDirectory)
 }
@@ -135,6 +141,10 @@ func runSchedule(t *testing.T, drawn *schedule, recorder *history.Recorder) Seed
 	clients.Go(func() { auditedCount = cluster.auditQuorumReads(ctx, auditor) })
 	appendAudit, appendWriter := NewAppendAudit(drawn.options.Seed), cluster.NewClient("appender")
 	clients.Go(func() { appendAudit.Run(ctx, appendWriter, auditor) })
+	var auditedCacheCount int
+	if len(drawn.options.Namespace.GetCachedPrefixes()) > 0 {
+		clients.Go(func() { auditedCacheCount = cluster.auditCache(ctx, appendWriter) })
+	}
 
 	faults.injectFaults(drawn.faults)
 	healedAt := time.Now()
@@ -175,6 +185,10 @@ func runSchedule(t *testing.T, drawn *schedule, recorder *history.Recorder) Seed
 	result.Counts["audited_appends"] = appendCount
 	for _, source := range []string{"leader", "follower", "cache"} {
 		result.Counts["quorum_reads_from_"+source] = drawn.readCounter.CountReads(source)
+	}
+	result.Counts["audited_cache_reads"] = auditedCacheCount
+	for _, outcome := range []string{"hit", "miss", "invalidated", "unvalidated"} {
+		result.Counts["cache_reads_"+outcome] = drawn.readCounter.CountCacheReads(outcome)
 	}
 	for event, text := range eventLogTexts {
 		result.Counts[event] = cluster.CountLogs(text)

@@ -35,6 +35,7 @@ var (
 	outputFlag    = flag.String("sim.output", os.TempDir(), "the parent of the directories that failures keep")
 	shardKeyFlag  = flag.Bool("sim.shard-key", false, "record the history in a namespace with a shard key")
 	feedFlag      = flag.Bool("sim.feed", false, "audit the change feed of the history's namespace")
+	cacheFlag     = flag.Bool("sim.cache", false, "record the history in a namespace with cached prefixes, and audit the gateways' caches")
 	// childOutputFlag is set by the parent process, which owns the directory.
 	childOutputFlag = flag.String("sim.child-output", "", "internal: run one seed into this directory")
 )
@@ -100,8 +101,8 @@ func runCampaignSeed(t *testing.T, seed uint64, totals *campaignTotals) error {
 	totals.addResult(seed, result, err)
 	if err != nil {
 		t.Errorf("seed=%d failed: %v\nschedule, logs and history: %s\n"+
-			"rerun: make simulate FIRST_SEED=%d SEEDS=1 REPEAT=20 SHARD_KEY=%t FEED=%t",
-			seed, err, outputDirectory, seed, *shardKeyFlag, *feedFlag)
+			"rerun: make simulate FIRST_SEED=%d SEEDS=1 REPEAT=20 SHARD_KEY=%t FEED=%t CACHE=%t",
+			seed, err, outputDirectory, seed, *shardKeyFlag, *feedFlag, *cacheFlag)
 		return nil
 	}
 	return os.RemoveAll(outputDirectory)
@@ -113,14 +114,15 @@ func runSeedWithWatchdog(t *testing.T, seed uint64, outputDirectory string) Seed
 		panic(fmt.Sprintf("seed=%d exceeded %v of real time; its logs are in %s", seed, seedWatchdogTimeout, outputDirectory))
 	})
 	defer watchdog.Stop()
-	return RunVariantOfSeed(t, seed, Variant{HasShardKey: *shardKeyFlag, HasFeed: *feedFlag}, outputDirectory)
+	return RunVariantOfSeed(t, seed, Variant{HasShardKey: *shardKeyFlag, HasFeed: *feedFlag, HasCache: *cacheFlag}, outputDirectory)
 }
 
 // runSeedInChild keeps a panic from ending the campaign. One thread is cheapest; every fourth seed has
 // two, for races that need parallelism.
 func runSeedInChild(seed uint64, outputDirectory string) (result SeedResult, err error) {
 	command := exec.Command(os.Args[0], "-test.run=^TestSimulation$", fmt.Sprint("-sim.first-seed=", seed),
-		"-sim.child-output="+outputDirectory, fmt.Sprint("-sim.shard-key=", *shardKeyFlag), fmt.Sprint("-sim.feed=", *feedFlag))
+		"-sim.child-output="+outputDirectory, fmt.Sprint("-sim.shard-key=", *shardKeyFlag), fmt.Sprint("-sim.feed=", *feedFlag),
+		fmt.Sprint("-sim.cache=", *cacheFlag))
 	command.Env = append(os.Environ(), "GOGC=400", fmt.Sprint("GOMAXPROCS=", 1+seed%4/3))
 	output, err := command.CombinedOutput()
 	if err != nil {
@@ -178,13 +180,25 @@ func (c *campaignTotals) checkCoverage(t *testing.T) {
 	} else if passedCount >= 6**repeatFlag {
 		expectedNames = append(expectedNames, "snapshots", "demotions")
 	}
-	if passedCount >= 6**repeatFlag {
+	if *cacheFlag {
+		expectedNames = append(expectedNames, "audited_cache_reads", "cache_reads_hit")
+	} else if passedCount >= 6**repeatFlag {
 		expectedNames = append(expectedNames, "quorum_reads_from_leader", "quorum_reads_from_follower", "quorum_reads_from_cache")
 	}
 	for _, name := range expectedNames {
 		if c.counts[name] == 0 {
 			t.Errorf("%s=0 in %d runs, expected at least 1", name, passedCount)
 		}
+	}
+}
+
+func TestSimulationWithCache(t *testing.T) {
+	if isRaceDetectorEnabled() {
+		t.Skip("the directed tests of the cache run with the race detector")
+	}
+	counts := RunVariantOfSeed(t, 2, Variant{HasShardKey: true, HasCache: true}, t.TempDir()).Counts
+	if counts["audited_cache_reads"] == 0 || counts["cache_reads_hit"] == 0 || counts["cache_reads_invalidated"] == 0 {
+		t.Errorf("counts=%v, expected audited reads, hits and invalidated hits", counts)
 	}
 }
 
