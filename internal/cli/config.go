@@ -82,6 +82,7 @@ func newConfigApplyCommand() *cobra.Command {
 			"  namespaces:\n" +
 			"    - default\n" +
 			"    - {name: chat, shard_key: {separator: \":\", field: 2}}   # settings:42 and chat:42 share a shard\n" +
+			"    - {name: models, cached_prefixes: [flags, \"model:\"]}     # gateways cache these partitions\n" +
 			"  tenants:\n" +
 			"    search: {weight: 4, max_calls_per_second: 50000, max_outstanding_calls: 2000}   # limits per gateway\n" +
 			"  connections: {max_age: 60s, http_max_age: 20s, http_max_requests: 10000}",

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/kiwave/kvgate/internal/node"
+	"github.com/kiwave/kvgate/internal/runtimetuning"
 )
 
 // Hooks let a program that embeds the commands adjust a node's configuration after the flags have
@@ -35,5 +36,10 @@ func startGateway(ctx context.Context, config node.GatewayConfig) (server, error
 			return nil, err
 		}
 	}
-	return node.StartGateway(config)
+	started, err := node.StartGateway(config)
+	if err != nil {
+		return nil, err
+	}
+	runtimetuning.AddGatewayCache(started.GetCacheSizeBytes)
+	return started, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/runtimetuning"
 	"github.com/kiwave/kvgate/internal/security"
@@ -225,6 +226,7 @@ func newStorageCommand() *cobra.Command {
 func newGatewayCommand() *cobra.Command {
 	var flags serverFlags
 	var config node.GatewayConfig
+	cacheSize := byteSize(gateway.DefaultCacheBytes)
 	command := &cobra.Command{
 		Use:   "gateway --seeds ADDRESSES",
 		Short: "Run a gateway",
@@ -249,7 +251,7 @@ func newGatewayCommand() *cobra.Command {
 			if flags.drainTimeout <= 0 {
 				return newUsageError("--drain-timeout=%s must be positive", flags.drainTimeout)
 			}
-			config.Address, config.Seeds = flags.advertise, flags.seeds
+			config.Address, config.Seeds, config.CacheBytes = flags.advertise, flags.seeds, int64(cacheSize)
 			config.ListenAddress, config.AdminAddress, config.Credentials = flags.listen, flags.adminListen, flags.credentials
 			if config.Admission.Disabled = flags.disableOverloadProtection; config.Admission.Disabled {
 				config.MaxConnectionAge, config.MaxConnectionRequests = -1, -1
@@ -267,6 +269,7 @@ func newGatewayCommand() *cobra.Command {
 	command.Flags().StringVar(&config.Zone, "zone", "", "failure domain; a slow storage node loses its leaderships only if gateways in two zones find it slow")
 	command.Flags().Uint64Var(&config.MinGeneration, "min-generation", 0,
 		"refuse requests until the cluster state has this `generation`, which 'kvgate node trust-survivors' prints")
+	command.Flags().Var(&cacheSize, "cache-size", "memory for the rows of the namespaces' cached prefixes")
 	command.Flags().StringVar(&config.HTTPAddress, "http-listen", "127.0.0.1:7408", `host:port of the HTTP API; "" for none`)
 	command.Flags().BoolVar(&config.HTTP.DisableRebalancing, "http-disable-rebalancing", false, "keep HTTP connections while this gateway is busier than the fleet's mean")
 	command.Flags().DurationVar(&flags.drainTimeout, "drain-timeout", defaultDrainTimeout, "how long a shutdown waits for requests in progress")

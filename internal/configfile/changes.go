@@ -52,8 +52,13 @@ func describeEntries(config *wire.ClusterConfig) map[string]string {
 		if namespace.ShardKey != nil {
 			shardKey = namespace.ShardKey.Format()
 		}
+		var cachedPrefixes string
+		if len(namespace.CachedPrefixes) > 0 {
+			cachedPrefixes = fmt.Sprintf("%q", namespace.CachedPrefixes)
+		}
 		entries["namespace "+namespace.Name] = strings.TrimSuffix(describeSettings(
 			describeSetting("shard_key", shardKey),
+			describeSetting("cached_prefixes", cachedPrefixes),
 			describeSetting("opaque_request_ids", namespace.FormatOpaqueIDPolicy()),
 		), " {}")
 	}

@@ -6,8 +6,9 @@ import "github.com/kiwave/kvgate/internal/wire"
 type namespace namespaceSettings
 
 type namespaceSettings struct {
-	Name     string    `yaml:"name"`
-	ShardKey *shardKey `yaml:"shard_key,omitempty,flow"`
+	Name           string    `yaml:"name"`
+	ShardKey       *shardKey `yaml:"shard_key,omitempty,flow"`
+	CachedPrefixes []string  `yaml:"cached_prefixes,omitempty,flow"`
 	// OpaqueRequestIDs is empty for the default.
 	OpaqueRequestIDs string `yaml:"opaque_request_ids,omitempty"`
 }
@@ -27,14 +28,14 @@ func (n *namespace) UnmarshalYAML(decode func(any) error) error {
 
 // MarshalYAML returns only the name of a namespace without settings.
 func (n namespace) MarshalYAML() (any, error) {
-	if n.ShardKey == nil && n.OpaqueRequestIDs == "" {
+	if n.ShardKey == nil && len(n.CachedPrefixes) == 0 && n.OpaqueRequestIDs == "" {
 		return n.Name, nil
 	}
 	return namespaceSettings(n), nil
 }
 
 func (n namespace) buildNamespace() *wire.Namespace {
-	built := &wire.Namespace{Name: n.Name}
+	built := &wire.Namespace{Name: n.Name, CachedPrefixes: n.CachedPrefixes}
 	if n.ShardKey != nil {
 		built.ShardKey = &wire.ShardKey{Separator: n.ShardKey.Separator, Field: n.ShardKey.Field}
 	}
@@ -42,7 +43,7 @@ func (n namespace) buildNamespace() *wire.Namespace {
 }
 
 func formatNamespace(source *wire.Namespace) namespace {
-	formatted := namespace{Name: source.Name, OpaqueRequestIDs: source.FormatOpaqueIDPolicy()}
+	formatted := namespace{Name: source.Name, CachedPrefixes: source.CachedPrefixes, OpaqueRequestIDs: source.FormatOpaqueIDPolicy()}
 	if source.ShardKey != nil {
 		formatted.ShardKey = &shardKey{Separator: source.ShardKey.Separator, Field: source.ShardKey.Field}
 	}

@@ -68,6 +68,10 @@ func TestInvalidNamespaceEntryNamesItsLineAndValue(t *testing.T) {
 		`{name: chat, shardkey: {separator: ":", field: 2}}`:                  `unknown key "shardkey"`,
 		`{name: chat, shard_key: {separator: ":", fields: 2}}`:                `unknown key "fields"`,
 		`{shard_key: {separator: ":", field: 2}}`:                             "namespace name",
+		`{name: chat, cached_prefixes: flags}`:                                "as a list",
+		`{name: chat, cached_prefixes: [flags, ~]}`:                           "no value",
+		`{name: chat, cached_prefixes: [!!binary "/w=="]}`:                    "must be UTF-8",
+		`{name: chat, cached_prefixes: [` + strings.Repeat("a, ", 65) + `]}`:  "65 cached_prefixes",
 		`{name: default}`: "listed twice",
 	} {
 		_, err := Parse([]byte("namespaces:\n  - default\n  - " + entry + "\n"))
@@ -85,6 +89,27 @@ func TestOpaqueRequestIDsCanChangeAtAnyTime(t *testing.T) {
 		{"permanent", "{opaque_request_ids: rejected} -> {}"},
 	} {
 		revised, err := reviseWith(t, current, "namespaces: [{name: default, opaque_request_ids: "+step[0]+"}]")
+		if err != nil || !slices.Equal(ListChanges(current, revised), []string{"~ namespace default " + step[1]}) {
+			t.Fatalf("value=%s: changes=%q and error=%v, expected %q", step[0], ListChanges(current, revised), err, step[1])
+		}
+		formatted, err := Format(revised)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if current, err = reviseWith(t, revised, string(formatted)); current != revised {
+			t.Fatalf("file=%q gives config=%v and error=%v, expected no change", formatted, current, err)
+		}
+	}
+}
+
+func TestCachedPrefixesCanChangeAtAnyTime(t *testing.T) {
+	current := &wire.ClusterConfig{Namespaces: []*wire.Namespace{{Name: "default", Id: 1}}, NextNamespaceId: 2}
+	for _, step := range [][2]string{
+		{`[flags, "model:", 007]`, `{} -> {cached_prefixes: ["flags" "model:" "007"]}`},
+		{`[""]`, `{cached_prefixes: ["flags" "model:" "007"]} -> {cached_prefixes: [""]}`},
+		{`[]`, `{cached_prefixes: [""]} -> {}`},
+	} {
+		revised, err := reviseWith(t, current, "namespaces: [{name: default, cached_prefixes: "+step[0]+"}]")
 		if err != nil || !slices.Equal(ListChanges(current, revised), []string{"~ namespace default " + step[1]}) {
 			t.Fatalf("value=%s: changes=%q and error=%v, expected %q", step[0], ListChanges(current, revised), err, step[1])
 		}

@@ -54,6 +54,9 @@ func ValidateConfig(config *wire.ClusterConfig) error {
 			}
 		}
 	}
+	if err := validateCachedPrefixes(config.GetNamespaces()); err != nil {
+		return err
+	}
 	if err := validateNames("tenant", config.GetTenants(), MaxTenantCount, func(_ int, name string) string { return name }); err != nil {
 		return err
 	}

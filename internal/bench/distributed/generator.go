@@ -110,7 +110,7 @@ func (g *Generator) offerSchedule(ctx context.Context) error {
 		return err
 	}
 	recorder := history.NewRecorder(history.Options{
-		Seed: g.Run.Seed, Prefix: g.getKeyPrefix() + "/history", KeyCount: g.Plan.History.Keys, ThinkTime: g.Plan.History.ThinkTime,
+		Seed: g.Run.Seed, Prefix: "history-" + g.getKeyPrefix(), KeyCount: g.Plan.History.Keys, ThinkTime: g.Plan.History.ThinkTime,
 		Sharing: &history.Sharing{Index: g.Index, Count: g.Run.GeneratorCount, GroupSize: g.Plan.History.GroupSize, Origin: startedAt},
 	})
 	historyClient := g.store.Clients()[0]

@@ -138,7 +138,7 @@ func (r *relay) duplicateRequest(request frame) {
 		})
 	case wire.Method_METHOD_PEER_BATCH, wire.Method_METHOD_HEARTBEAT, wire.Method_METHOD_CONFIRM_TERMS,
 		wire.Method_METHOD_SNAPSHOT, wire.Method_METHOD_SHARD_ADMIN, wire.Method_METHOD_PUSH_CLUSTER_STATE,
-		wire.Method_METHOD_PUSH_CLUSTER_DELTA:
+		wire.Method_METHOD_PUSH_CLUSTER_DELTA, wire.Method_METHOD_CACHE_LOG:
 		r.network.scheduleReplay(r.address, request)
 	}
 }

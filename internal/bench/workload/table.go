@@ -151,7 +151,12 @@ func (t *table) formatKeys(keyPrefix string, firstUser, userCount int, acceptPar
 	case flagsTable:
 		partitionCount = 1
 	}
-	if prefix := keyPrefix + "/" + t.partitionName + "/"; acceptPartition == nil {
+	prefix := keyPrefix + "/" + t.partitionName + "/"
+	if t.isGlobal() {
+		// A cached prefix then covers the table in every run.
+		prefix = t.partitionName + "/" + keyPrefix + "/"
+	}
+	if acceptPartition == nil {
 		t.partitions = newKeyList(prefix, firstUser, partitionCount)
 	} else {
 		t.partitions = newFilteredKeyList(prefix, partitionCount, acceptPartition)

@@ -35,7 +35,7 @@ type Part struct {
 	AcceptPartition func(partition string) bool
 }
 
-// New returns a workload whose partition keys start with keyPrefix. The store must hold no such key.
+// New returns a workload whose partition keys contain keyPrefix. The store must hold no such key.
 func New(spec Spec, keyPrefix string, seed uint64) (*Workload, error) {
 	return NewPart(spec, keyPrefix, seed, Part{Count: 1})
 }

@@ -56,5 +56,5 @@ flags:
 
 min_data_to_memory_ratio: 0
 
-# Whether the keys are in the namespace kvbench-declared, whose shard key is the user, instead of default.
+# Whether the keys are in the namespace kvbench-declared, with its shard key and cached prefixes, instead of default.
 declared: false
