@@ -42,6 +42,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 
 - [Linearizable reads](reads.md)
 - [Quorum reads, hot partitions and zones](quorum-reads.md)
+- [A linearizable gateway cache](gateway-cache.md)
 - [The write path](write-path.md)
 - [Transport](transport.md)
 - [Event loops](event-loops.md)
