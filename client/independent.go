@@ -40,10 +40,21 @@ func (c *Client) ExecuteIndependent(operations []*wire.Operation, timeout time.D
 	return c.executeIndependent(nil, operations, timeout, decision, results)
 }
 
-// ExecuteIndependentInAction is ExecuteIndependent for the action of ctx, of which it uses nothing else. The
-// operations get a frame of their own, because a gateway admits or refuses a frame as a whole.
-func (c *Client) ExecuteIndependentInAction(ctx context.Context, operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result {
-	return c.executeIndependent(findAction(ctx), operations, timeout, admission.Decision{}, results)
+// ExecuteIndependentInAction is ExecuteIndependent for the action of ctx, of which it uses nothing else. It uses only HasIntents of
+// decision. A gateway admits or refuses a frame as a whole, so only admitted actions with the default priority share frames.
+func (c *Client) ExecuteIndependentInAction(
+	ctx context.Context, operations []*wire.Operation, timeout time.Duration, decision admission.Decision, results []*wire.Result,
+) []*wire.Result {
+	named := findAction(ctx)
+	if named != nil && named.priority == 0 {
+		if admitted := named.spendAdmission(time.Now(), len(operations)); admitted != nil {
+			decision.ActionID = named.id + named.renewalCount.Load()
+			decision.Level = admitted.level
+			decision.InProgress = true
+			return c.executeIndependent(nil, operations, timeout, decision, results)
+		}
+	}
+	return c.executeIndependent(named, operations, timeout, admission.Decision{}, results)
 }
 
 func (c *Client) executeIndependent(named *action, operations []*wire.Operation, timeout time.Duration, decision admission.Decision, results []*wire.Result) []*wire.Result {

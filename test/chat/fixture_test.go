@@ -96,6 +96,7 @@ func startFixture(t *testing.T, options localcluster.Options) *fixture {
 // httpBackend sends requests to its processes in rotation.
 type httpBackend struct {
 	client       http.Client
+	group        *localcluster.Group
 	addresses    []string
 	requestCount atomic.Uint64
 }
@@ -119,6 +120,7 @@ func (f *fixture) startBackend(t *testing.T, language string, processCount int, 
 	t.Cleanup(func() { requireNoError(t, group.Stop()) })
 	// The idle timeout is below Node's, so that no request meets a closing connection.
 	started := &httpBackend{client: http.Client{Timeout: 2 * timeout, Transport: &http.Transport{MaxIdleConnsPerHost: 4096, IdleConnTimeout: 2 * time.Second}}}
+	started.group = group
 	for index := range processCount {
 		arguments := []string{"--port", strconv.Itoa(group.Port(index)), "--timeout", fmt.Sprint(timeout.Seconds())}
 		requireNoError(t, group.StartProcess(fmt.Sprint(language, index), slices.Concat(command, arguments), environment))

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/redis/go-redis/v9"
 
 	"github.com/kiwave/kvgate/client"
@@ -61,7 +62,15 @@ func TestMeasureBackends(t *testing.T) {
 			}
 			w := newWorkload(t, target, "user", 1000)
 			w.runPhase(*steadyRate, 2*time.Second)
-			t.Log("steady:", w.runPhase(*steadyRate, *phaseDuration))
+			pidsByRole := listPIDsByRole(t, f, target)
+			before := readCPUSeconds(t, pidsByRole)
+			steady := w.runPhase(*steadyRate, *phaseDuration)
+			t.Log("steady:", steady)
+			costs := map[string]string{}
+			for role, seconds := range readCPUSeconds(t, pidsByRole) {
+				costs[role] = fmt.Sprintf("%.2f", 1000*(seconds-before[role])/float64(len(steady.latencies)))
+			}
+			t.Log("CPU ms per steady action:", costs)
 			t.Log("burst:", w.runPhase(*burstRate, *phaseDuration))
 			if f != nil {
 				killError := make(chan error, 1)
@@ -71,6 +80,36 @@ func TestMeasureBackends(t *testing.T) {
 			}
 		})
 	}
+}
+
+// listPIDsByRole returns the processes of f, which may be nil, and those of target.
+func listPIDsByRole(t *testing.T, f *fixture, target backend) map[string][]int {
+	pidsByRole := map[string][]int{}
+	if f != nil {
+		for _, node := range f.cluster.Manifest().Nodes {
+			pidsByRole[string(node.Role)] = append(pidsByRole[string(node.Role)], node.PID)
+		}
+	}
+	if started, isHTTP := target.(*httpBackend); isHTTP {
+		pids, err := started.group.ListPIDs()
+		requireNoError(t, err)
+		pidsByRole["backend"] = pids
+	}
+	return pidsByRole
+}
+
+func readCPUSeconds(t *testing.T, pidsByRole map[string][]int) map[string]float64 {
+	secondsByRole := map[string]float64{}
+	for role, pids := range pidsByRole {
+		for _, pid := range pids {
+			process, err := procfs.NewProc(pid)
+			requireNoError(t, err)
+			stat, err := process.Stat()
+			requireNoError(t, err)
+			secondsByRole[role] += stat.CPUTime()
+		}
+	}
+	return secondsByRole
 }
 
 // sdkBackend is the Go backend without its HTTP server.

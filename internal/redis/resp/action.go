@@ -30,7 +30,7 @@ var (
 )
 
 // An ActionExecutor is Executor.ExecuteIndependent for one action, which it admits or refuses at its first call.
-type ActionExecutor = func(operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result
+type ActionExecutor = func(operations []*wire.Operation, timeout time.Duration, decision admission.Decision, results []*wire.Result) []*wire.Result
 
 // A namedAction is what the commands of one action share, on all connections.
 type namedAction struct {
@@ -97,10 +97,12 @@ type actionScope struct {
 }
 
 // executeOperations runs operations in the action, within timeout and the deadline, and appends their results to results.
-func (s actionScope) executeOperations(table *actionTable, operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result {
+func (s actionScope) executeOperations(
+	table *actionTable, operations []*wire.Operation, timeout time.Duration, decision admission.Decision, results []*wire.Result,
+) []*wire.Result {
 	now, action := time.Now(), s.action
 	if !s.deadline.IsZero() {
-		timeout = min(timeout, s.deadline.Sub(now))
+		timeout = shortenTimeout(timeout, s.deadline.Sub(now))
 	}
 	if action.isRefused(now) {
 		return append(results, slices.Repeat([]*wire.Result{actionRefusal}, len(operations))...)
@@ -109,7 +111,7 @@ func (s actionScope) executeOperations(table *actionTable, operations []*wire.Op
 		return append(results, slices.Repeat([]*wire.Result{actionPastDeadline}, len(operations))...)
 	}
 	start := len(results)
-	switch results = action.execute(operations, timeout, results); {
+	switch results = action.execute(operations, timeout, decision, results); {
 	case action.isAdmitted.Load():
 	case slices.ContainsFunc(results[start:], func(result *wire.Result) bool { return result.Code != wire.CodeOverloaded }):
 		table.recordAdmission(action)

@@ -8,13 +8,10 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
-	"github.com/kiwave/kvgate/internal/wire"
 )
 
 func (e *queueExecutor) StartAction(uint64, int32) ActionExecutor {
-	return func(operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result {
-		return e.ExecuteIndependent(operations, timeout, admission.Decision{}, results)
-	}
+	return e.ExecuteIndependent
 }
 
 // The executor serves 125 actions of two pipelines per second, and sheds nothing, like a cluster that sees only a pool's closed loop.

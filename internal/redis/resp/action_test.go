@@ -27,7 +27,7 @@ type priorityExecutor struct {
 func (e *priorityExecutor) StartAction(_ uint64, priority int32) ActionExecutor {
 	e.startCount++
 	var firstRequest sync.Once
-	return func(operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result {
+	return func(operations []*wire.Operation, timeout time.Duration, _ admission.Decision, results []*wire.Result) []*wire.Result {
 		result := &wire.Result{Value: okReply}
 		if priority < 0 {
 			firstRequest.Do(func() { result = shedRefusal })

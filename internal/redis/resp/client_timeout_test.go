@@ -34,9 +34,7 @@ func (e *delayingExecutor) ExecuteIndependent(
 }
 
 func (e *delayingExecutor) StartAction(uint64, int32) ActionExecutor {
-	return func(operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result {
-		return e.ExecuteIndependent(operations, timeout, admission.Decision{}, results)
-	}
+	return e.ExecuteIndependent
 }
 
 // formatIncrements returns writes whose request IDs give each a round trip of its own.

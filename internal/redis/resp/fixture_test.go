@@ -68,9 +68,7 @@ func (e *storeExecutor) FindShedding(time.Time, []byte) admission.Shedding {
 }
 
 func (e *storeExecutor) StartAction(uint64, int32) ActionExecutor {
-	return func(operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result {
-		return e.ExecuteIndependent(operations, timeout, admission.Decision{}, results)
-	}
+	return e.ExecuteIndependent
 }
 
 func (e *storeExecutor) applyLocked(operation *wire.Operation) *wire.Result {

@@ -103,9 +103,7 @@ func (e *firstRefusalExecutor) ExecuteIndependent(operations []*wire.Operation, 
 }
 
 func (e *firstRefusalExecutor) StartAction(uint64, int32) ActionExecutor {
-	return func(operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result {
-		return e.ExecuteIndependent(operations, timeout, admission.Decision{}, results)
-	}
+	return e.ExecuteIndependent
 }
 
 func TestRefusalSpansPausesOfSenderButEnds(t *testing.T) {

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -20,8 +21,6 @@ const (
 	minWaitingCount = 128
 	// maxProjectedRounds bounds the rounds of a projected wait. A longer pipeline is a bulk job, which gets its replies in parts.
 	maxProjectedRounds = 64
-	// timeoutGranularity rounds a shortened timeout, because only operations with equal timeouts share a frame.
-	timeoutGranularity = 100 * time.Millisecond
 	// maxThinkTime is the longest time from a reply to the next step of the same action.
 	maxThinkTime = admission.RetryAfter
 	// maxAdmissionAge is the age at which a busy connection draws another rank, so that the same clients are
@@ -183,11 +182,16 @@ func (s *shedder) limitTimeout(timeout time.Duration) time.Duration {
 	if s.deadline.IsZero() {
 		return timeout
 	}
-	remaining := time.Until(s.deadline)
-	if remaining > 2*timeoutGranularity {
-		remaining = remaining.Truncate(timeoutGranularity)
+	return shortenTimeout(timeout, time.Until(s.deadline))
+}
+
+// shortenTimeout returns the lesser of timeout and remaining. It rounds remaining down by less than a sixteenth, because only
+// operations with equal timeouts share a frame.
+func shortenTimeout(timeout, remaining time.Duration) time.Duration {
+	if remaining >= timeout || remaining <= 0 {
+		return min(timeout, remaining)
 	}
-	return min(timeout, remaining)
+	return remaining.Truncate(1 << bits.Len64(uint64(remaining/32)))
 }
 
 func (s *shedder) executeWithin(timeout time.Duration, operations []*wire.Operation, results []*wire.Result) []*wire.Result {
@@ -195,7 +199,7 @@ func (s *shedder) executeWithin(timeout time.Duration, operations []*wire.Operat
 		return append(results, slices.Repeat([]*wire.Result{clientDeadlineRefusal}, len(operations))...)
 	}
 	if s.scope.action != nil {
-		return s.scope.executeOperations(s.server.actions, operations, timeout, results)
+		return s.scope.executeOperations(s.server.actions, operations, timeout, s.decision, results)
 	}
 	return s.server.executor.ExecuteIndependent(operations, timeout, s.decision, results)
 }

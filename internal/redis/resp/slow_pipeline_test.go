@@ -38,9 +38,7 @@ func (e *slowExecutor) ExecuteIndependent(operations []*wire.Operation, _ time.D
 }
 
 func (e *slowExecutor) StartAction(uint64, int32) ActionExecutor {
-	return func(operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result {
-		return e.ExecuteIndependent(operations, timeout, admission.Decision{}, results)
-	}
+	return e.ExecuteIndependent
 }
 
 // runWithSlowPipelines sends, for each kind of command, a write, slowCommandCount such commands and "ECHO end".

@@ -20,6 +20,7 @@ import (
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/redis/resp"
 	"github.com/kiwave/kvgate/internal/seeds"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -162,13 +163,13 @@ func (u *Upstream) ExecuteIndependent(operations []*wire.Operation, timeout time
 }
 
 // StartAction implements resp.Executor.
-func (u *Upstream) StartAction(actionID uint64, priority int32) func([]*wire.Operation, time.Duration, []*wire.Result) []*wire.Result {
+func (u *Upstream) StartAction(actionID uint64, priority int32) resp.ActionExecutor {
 	// ResumeAction accepts every encoded action whose ID is not 0.
 	ctx, _ := client.ResumeAction(context.Background(), wire.EncodeAction(&wire.Request{ActionId: actionID, Priority: priority}))
-	return func(operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result {
+	return func(operations []*wire.Operation, timeout time.Duration, decision admission.Decision, results []*wire.Result) []*wire.Result {
 		remaining, refusal := u.waitForConnection(timeout)
 		if refusal == nil {
-			return u.client.ExecuteIndependentInAction(ctx, operations, remaining, results)
+			return u.client.ExecuteIndependentInAction(ctx, operations, remaining, decision, results)
 		}
 		return append(results, slices.Repeat([]*wire.Result{refusal}, len(operations))...)
 	}
