@@ -8,6 +8,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/replica"
+	"github.com/kiwave/kvgate/internal/storage/snapshot"
 )
 
 const (
@@ -39,6 +40,9 @@ func (n *Node) runSpaceReclamation() {
 	// failureCount moves on from a table whose compaction does not fit.
 	var failureCount int
 	for interval := time.Duration(0); n.scope.Sleep(interval); {
+		if n.store.TakeExpiredSurplus() {
+			n.disk.reclaimUntil.Store(int64(n.scope.GetUptime() + reclamationDuration))
+		}
 		isReclaiming := n.isReclaimingSpace()
 		if isReclaiming != isMarked && n.directory.setReclamationMarker(isReclaiming) == nil {
 			isMarked = isReclaiming
@@ -90,12 +94,15 @@ func (d *directory) setReclamationMarker(isPresent bool) error {
 
 // checkSnapshotSpace returns nil if the disk has room for the next chunk of a snapshot. A full disk takes
 // no new replica, but it may use its reserve to replace one, because the snapshot may have fewer rows.
-func (n *Node) checkSnapshotSpace(chunkBytes int, isNewReplica bool) error {
+// A move must also leave the space that the controller expected it to.
+func (n *Node) checkSnapshotSpace(chunkBytes int, purpose snapshot.Purpose) error {
 	disk, now := &n.disk, n.scope.GetUptime()
 	switch {
+	case purpose == snapshot.MovesReplica && n.readFreeBytes() < disk.getBudget().reserveBytes+int64(n.projectGrowthBytes()):
+		return snapshot.ErrMoveLacksSpace
 	case !n.isDiskFull():
 		return nil
-	case isNewReplica || now < time.Duration(disk.snapshotsRefusedUntil.Load()):
+	case purpose != snapshot.ReplacesRows || now < time.Duration(disk.snapshotsRefusedUntil.Load()):
 		return errors.New("the disk is full")
 	}
 	if n.readFreeBytes() < disk.getBudget().getReplicationFloorBytes()+int64(chunkBytes) {
