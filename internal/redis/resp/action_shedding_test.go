@@ -54,3 +54,33 @@ func TestLongReplyWaitsShedNewNamedActions(t *testing.T) {
 		}
 	})
 }
+
+// An action of 30 ordered writes takes 30 ms alone, so 128 of them would take almost 4 s.
+func TestNamedActionsFinishOnSmallCluster(t *testing.T) {
+	runWithQueue(t, admission.Shedding{}, func(t *testing.T, _ *queueExecutor, server *Server) {
+		var clients sync.WaitGroup
+		var promptCount, lateCount atomic.Int32
+		for index := range 100 + 1500 {
+			// The load is 60% of the capacity, and then five times it.
+			if index < 100 {
+				time.Sleep(44 * time.Millisecond)
+			}
+			time.Sleep(6 * time.Millisecond)
+			clients.Go(func() {
+				connection, startedAt := connectThroughPipe(t, server), time.Now()
+				defer connection.Close()
+				connection.exchange(fmt.Sprint("KVGATE.ACTION ", index), "+OK")
+				connection.send(formatIncrements(30))
+				switch isServed := connection.expectLines(make([]string, 30)...)[29] == "+OK"; {
+				case isServed && time.Since(startedAt) < DefaultTimeout:
+					promptCount.Add(1)
+				case isServed || index < 100:
+					lateCount.Add(1)
+				}
+			})
+		}
+		if clients.Wait(); lateCount.Load() > 0 || promptCount.Load() < 100+250 {
+			t.Errorf("late_count=%d and prompt_count=%d, expected 0 and at least 350", lateCount.Load(), promptCount.Load())
+		}
+	})
+}

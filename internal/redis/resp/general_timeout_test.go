@@ -73,9 +73,9 @@ func TestTimeoutsOnSomePartitionsCauseNoShedding(t *testing.T) {
 	}
 }
 
-// A round that has timed out gives the controller no sample. See journal/bugs/long-pipelines-time-out.md.
-func TestExpectedFailureNoPipelineIsShedWhileRoundsTimeOut(t *testing.T) {
-	if refusedCount := countRefusedPipelines(t, 0, 4*DefaultTimeout); refusedCount > 0 {
-		t.Errorf("refused_count=%d, so the known issue is gone", refusedCount)
+// A round that has timed out gives the controller no sample.
+func TestPipelinesAreRefusedWhileAllRoundsTimeOut(t *testing.T) {
+	if refusedCount := countRefusedPipelines(t, 0, 4*DefaultTimeout); refusedCount < 400 {
+		t.Errorf("refused_count=%d, expected at least 400", refusedCount)
 	}
 }

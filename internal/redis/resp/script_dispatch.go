@@ -54,7 +54,7 @@ func (p *pipeline) executeOperationsAndJobs(calls []call, operations []*wire.Ope
 	if len(jobs) == 0 {
 		return results
 	}
-	return p.shedder.measureRound(func() []*wire.Result {
+	return p.shedder.measureRound(len(jobs), func() []*wire.Result {
 		running.Wait()
 		for _, job := range jobs {
 			p.heldCharge.Add(job.Charge.Size())

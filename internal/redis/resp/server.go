@@ -94,8 +94,7 @@ type Server struct {
 	unresolvedBytes atomic.Int64
 	// admission watches how long clients wait for their replies.
 	admission *admission.Controller
-	// waitingCount is the number of connections that wait for the executor.
-	waitingCount atomic.Int64
+	window    *callWindow
 	// latestRoundCount is the number of rounds of the latest input of any connection.
 	latestRoundCount atomic.Int64
 
@@ -117,6 +116,7 @@ func NewServer(executor Executor, options Options) *Server {
 	s := &Server{executor: executor, limiter: connlimit.New(options.MaxConnections), options: options, startedAt: time.Now(), sessions: map[*session]struct{}{}}
 	s.admission, s.fingerprints = admission.New(admission.Config{}), newFingerprintTable()
 	s.actions, s.segmentMemory = newActionTable(), semaphore.NewWeighted(maxSegmentBytes)
+	s.window = newCallWindow()
 	s.resends = newResendGuard()
 	s.splitMemory = semaphore.NewWeighted(maxSplitBytes)
 	s.scripts, s.segmentWorkers = scriptrun.NewCache(scriptCacheBytes), newWorkerPool()

@@ -19,6 +19,8 @@ const (
 	// minWaitingCount pipelines may always wait for the cluster. A closed loop with no more than these
 	// limits itself, however slow the cluster is.
 	minWaitingCount = 128
+	// minWaitingActionCount replaces it for named actions, whose users wait. On a small cluster, 128 of them outlast their deadlines.
+	minWaitingActionCount = 8
 	// maxProjectedRounds bounds the rounds of a projected wait. A longer pipeline is a bulk job, which gets its replies in parts.
 	maxProjectedRounds = 64
 	// maxThinkTime is the longest time from a reply to the next step of the same action.
@@ -87,6 +89,7 @@ func (s *shedder) admit(partitionKey []byte, commandCount int) bool {
 	shedding := s.server.admission.GetReport().Lookup(now, &info.Flow).Max(s.server.executor.FindShedding(now, partitionKey))
 	admittedFraction := math.Exp(-float64(shedding.Level))
 	appliedFraction, isAdmitted := s.judgeInput(now, admittedFraction, shedding.IsHotPartition)
+	isAdmitted = isAdmitted && s.server.window.admits(commandCount)
 	s.isDecided, s.isRefused, s.decidedAt, s.commandCount = true, !isAdmitted, now, commandCount
 	// The SDK and the gateway judge the first round again, by this ID and perhaps at a higher level.
 	info.ActionID = admission.MakeActionID(rand.Float64() * admittedFraction * keptRankRatio)
@@ -129,7 +132,7 @@ func (s *shedder) shedAction(commandCount int) (isShed bool) {
 	action.judgment.Do(func() {
 		shedding := server.admission.GetReport().Lookup(now, &info.Flow)
 		info.InProgress, action.level = false, shedding.Level
-		if isShed = shedding.Refuses(now, &info); isShed {
+		if isShed = shedding.Refuses(now, &info) || !server.window.admits(commandCount); isShed {
 			action.refuse(now)
 			server.executor.CountRefusedAction()
 		}
@@ -151,16 +154,16 @@ func (s *shedder) executeRound(timeout time.Duration, operations []*wire.Operati
 	if s.isPasswordRemoved() {
 		return append(results, slices.Repeat([]*wire.Result{closingRefusal}, len(operations))...)
 	}
-	return s.measureRound(func() []*wire.Result { return s.executeWithin(timeout, operations, results) })
+	return s.measureRound(len(operations), func() []*wire.Result { return s.executeWithin(timeout, operations, results) })
 }
 
 // measureRound returns the results of waitForResults, and reports its duration to the sidecar's admission control.
-func (s *shedder) measureRound(waitForResults func() []*wire.Result) []*wire.Result {
+func (s *shedder) measureRound(operationCount int, waitForResults func() []*wire.Result) []*wire.Result {
 	server, startedAt := s.server, time.Now()
-	server.waitingCount.Add(1)
+	round := server.window.startRound(startedAt, operationCount)
 	results := waitForResults()
-	waitingCount := server.waitingCount.Add(-1)
 	s.answeredAt, s.decision.InProgress = time.Now(), true
+	waitingCount := server.window.finishRound(s.answeredAt, round, server.options.Timeout, results)
 	for _, result := range results {
 		// The wait for a shard that does not answer says nothing about the load.
 		if isUnserved(result.Code) {
@@ -171,7 +174,11 @@ func (s *shedder) measureRound(waitForResults func() []*wire.Result) []*wire.Res
 	s.roundCount++
 	// The wait is projected from each round. Measured at its end, it would be known too late.
 	replyWait := s.answeredAt.Sub(startedAt) * time.Duration(min(max(s.roundCount, s.previousRoundCount), maxProjectedRounds))
-	excessWait := replyWait * time.Duration(max(waitingCount-minWaitingCount, 0)) / time.Duration(max(waitingCount, 1))
+	allowedCount := minWaitingCount
+	if s.scope.action != nil {
+		allowedCount = minWaitingActionCount
+	}
+	excessWait := replyWait * time.Duration(max(waitingCount-allowedCount, 0)) / time.Duration(max(waitingCount, 1))
 	// An excess of 0 is reported too, or the controller would learn the usual delay from overloads alone.
 	server.admission.ObserveDelay(s.answeredAt, admission.Reads, excessWait)
 	return results
