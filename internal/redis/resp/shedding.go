@@ -192,13 +192,13 @@ func (s *shedder) limitTimeout(timeout time.Duration) time.Duration {
 	return shortenTimeout(timeout, time.Until(s.deadline))
 }
 
-// shortenTimeout returns the lesser of timeout and remaining. It rounds remaining down by less than a sixteenth, because only
+// shortenTimeout returns the lesser of timeout and remaining. It rounds remaining down by at most a sixteenth, because only
 // operations with equal timeouts share a frame.
 func shortenTimeout(timeout, remaining time.Duration) time.Duration {
-	if remaining >= timeout || remaining <= 0 {
+	if remaining >= timeout || remaining < 16*time.Millisecond {
 		return min(timeout, remaining)
 	}
-	return remaining.Truncate(1 << bits.Len64(uint64(remaining/32)))
+	return remaining.Truncate(time.Millisecond << bits.Len64(uint64(remaining.Milliseconds()/32)))
 }
 
 func (s *shedder) executeWithin(timeout time.Duration, operations []*wire.Operation, results []*wire.Result) []*wire.Result {
