@@ -1,3 +1,4 @@
+import { Buffer } from "node:buffer";
 import { clearTimeout, setTimeout } from "node:timers";
 
 import { Command, Redis } from "ioredis";
@@ -11,6 +12,8 @@ import { getRequests } from "./stage.js";
 const REPLY_MARGIN_MS = 250;
 /** Replies are in order, so a stage shares a connection only when this many are in use. */
 const MAX_CONNECTION_COUNT = 64;
+/** The name under which ioredis knows the commands of a stage. */
+const STAGE_NAME = "kvgate.stage";
 
 /** @typedef {Omit<import("ioredis").RedisOptions, "keyPrefix">} ClientOptions */
 
@@ -18,6 +21,7 @@ const MAX_CONNECTION_COUNT = 64;
 const FIXED_OPTIONS = /** @type {const} */ ({
   protocol: 2,
   retryStrategy: null,
+  reconnectOnError: null,
   enableReadyCheck: false,
   disableClientInfo: true,
   lazyConnect: false,
@@ -33,6 +37,29 @@ function convertIntegers(reply) {
   if (Array.isArray(reply)) return reply.map(convertIntegers);
   if (typeof reply !== "string") return reply;
   return Number.isSafeInteger(Number(reply)) ? Number(reply) : BigInt(reply);
+}
+
+/**
+ * Returns commands in RESP.
+ * @param {import("./stage.js").Command[]} commands
+ */
+function encodeCommands(commands) {
+  /** @type {Buffer[]} */
+  const parts = [];
+  let text = "";
+  for (const command of commands) {
+    text += `*${command.length}\r\n`;
+    for (const argument of command) {
+      if (Buffer.isBuffer(argument)) {
+        parts.push(Buffer.from(`${text}$${argument.length}\r\n`), argument);
+        text = "\r\n";
+      } else {
+        const content = String(argument);
+        text += `$${Buffer.byteLength(content)}\r\n${content}\r\n`;
+      }
+    }
+  }
+  return parts.length === 0 ? text : Buffer.concat([...parts, Buffer.from(text)]);
 }
 
 /**
@@ -66,23 +93,23 @@ class Connection {
    * @returns {Promise<unknown[]>} A reply or an Error for each command.
    */
   fetchReplies(commands) {
-    // An ioredis pipeline settles three promises per command, which doubles the CPU time of a stage.
+    // An ioredis Command and a write for each command would double the CPU time of a stage. So the last Command
+    // carries the bytes of all, and the others share one entry of the queue that receives the replies.
     return new Promise((resolve) => {
-      const replies = new Array(commands.length);
-      let missingCount = commands.length;
-      const prepared = commands.map(([name, ...commandArguments], index) => {
-        const command = new Command(name, commandArguments);
-        command.resolve = command.reject = (reply) => {
-          // With commandTimeout, ioredis also rejects a command that has its reply, and resolves one that has timed out.
-          if (index in replies) return;
-          replies[index] = reply;
-          if (--missingCount === 0) resolve(replies);
-        };
-        return command;
-      });
-      this.redis.stream.cork();
-      for (const command of prepared) this.redis.sendCommand(command);
-      this.redis.stream.uncork();
+      /** @type {unknown[]} */
+      const replies = [];
+      const collectReply = (/** @type {unknown} */ reply) => replies.length < commands.length && replies.push(reply);
+      const command = { name: STAGE_NAME, args: [], resolve: collectReply, reject: collectReply };
+      const earlier = /** @type {any} */ ({ command });
+      const last = new Command(STAGE_NAME);
+      last.toWritable = () => encodeCommands(commands);
+      // With commandTimeout or a closed connection, this can precede the earlier replies.
+      last.resolve = last.reject = (reply) => {
+        while (replies.length < commands.length) replies.push(reply);
+        resolve(replies);
+      };
+      for (let count = 1; count < commands.length; count++) this.redis.commandQueue.push(earlier);
+      this.redis.sendCommand(last);
     });
   }
 }
@@ -142,7 +169,8 @@ export class Client {
         for (const request of requests) request.recordFailure(convertConnectionLimit(connectError) ?? connectError);
         return;
       }
-      const commands = [action.buildCommand(), ...requests.flatMap((request) => request.commands)];
+      const commands = [action.buildCommand()];
+      for (const request of requests) for (const command of request.commands) commands.push(command);
       const outcome = await Promise.race([connection.fetchReplies(commands), timeoutError]);
       const replies = outcome instanceof Error ? commands.map(() => outcome) : this.#options.stringNumbers ? outcome : outcome.map(convertIntegers);
       const rejection = (connection.rejection ??= convertConnectionLimit(replies[0]));

@@ -10,6 +10,7 @@ from typing import Any, Self, cast
 import hiredis
 import redis
 import redis.asyncio
+from redis._parsers.hiredis import NOT_ENOUGH_DATA
 from redis.driver_info import DriverInfo
 
 from ._action import DEFAULT_TIMEOUT, Action, get_action
@@ -43,8 +44,20 @@ def _create_parser_class(base: Any) -> type:
     return type("Parser", (base,), {"EXCEPTION_CLASSES": error_types})
 
 
-_BLOCKING_OPTIONS = {**_DEFAULT_OPTIONS, "parser_class": _create_parser_class(redis.connection.DefaultParser)}
-_ASYNC_OPTIONS = {**_DEFAULT_OPTIONS, "parser_class": _create_parser_class(redis.asyncio.connection.DefaultParser)}
+def _append_received_replies(connection: Any, replies: list[object], reply_count: int) -> None:
+    """Append the replies that hiredis has received already, because read_response takes longer than parsing one."""
+    parse_reply = connection._parser._reader.gets
+    for _ in range(reply_count - len(replies)):
+        reply = parse_reply()
+        if reply is NOT_ENOUGH_DATA:
+            return
+        if isinstance(reply, redis.ConnectionError):
+            raise reply
+        replies.append(reply)
+
+
+_BLOCKING_PARSER = _create_parser_class(redis.connection.DefaultParser)
+_ASYNC_PARSER = _create_parser_class(redis.asyncio.connection.DefaultParser)
 
 
 class _Codec:
@@ -136,17 +149,20 @@ class _Attempt:
             raise DeadlineExceededError("TIMEOUT the action's deadline passed before the stage was sent")
 
     def build_commands(self) -> list[Command]:
-        return [self._action.build_command(), *(command for request in self._requests for command in request.commands)]
+        commands: list[Command] = [self._action.build_command()]
+        for request in self._requests:
+            commands += request.commands
+        return commands
 
     def record_replies(self, replies: list[object]) -> None:
         # If KVGATE.ACTION has failed, so has every command after it.
         if isinstance(replies[0], redis.ConnectionError):
             self.record_failure(replies[0])
             return
-        start = 1
+        start, decode = 1, self._codec.decode_reply
         for request in self._requests:
             end = start + len(request.commands)
-            request.record_replies(replies[start:end], self._codec.decode_reply)
+            request.record_replies(replies[start:end], decode)
             start = end
 
     def record_interruption(self, cause: BaseException, reply_count: int) -> None:
@@ -169,7 +185,7 @@ class Client:
     """A thread-safe client. `options` are those of redis.ConnectionPool, such as password and ssl_ca_certs."""
 
     def __init__(self, url: str = DEFAULT_URL, **options: Any) -> None:
-        options = {**_BLOCKING_OPTIONS, "socket_timeout": DEFAULT_TIMEOUT, **options}
+        options = {**_DEFAULT_OPTIONS, "socket_timeout": DEFAULT_TIMEOUT, **options, "parser_class": _BLOCKING_PARSER}
         self._pool: Any = redis.ConnectionPool.from_url(url, **options)
         self._pool.connection_class = type("Connection", (_ActionTimeouts, self._pool.connection_class), {})
         self._codec = _Codec(self._pool)
@@ -194,13 +210,14 @@ class Client:
             commands = attempt.build_commands()
             connection.update_current_socket_timeout(connection.socket_timeout)
             connection.send_packed_command(self._codec.encode_commands(commands))
-            for _ in commands:
+            while len(replies) < len(commands):
                 if not connection.can_read(attempt.get_timeout()):
                     raise TimeoutError
                 try:
                     replies.append(connection.read_response())
                 except redis.ResponseError as error:
                     replies.append(error)
+                _append_received_replies(connection, replies, len(commands))
         except BaseException as error:
             attempt.record_interruption(error, len(replies))
             connection.disconnect()
@@ -223,7 +240,8 @@ class AsyncClient:
     """A client for one event loop. `options` are those of redis.asyncio.ConnectionPool."""
 
     def __init__(self, url: str = DEFAULT_URL, **options: Any) -> None:
-        self._pool: Any = redis.asyncio.ConnectionPool.from_url(url, **{**_ASYNC_OPTIONS, **options})
+        options = {**_DEFAULT_OPTIONS, **options, "parser_class": _ASYNC_PARSER}
+        self._pool: Any = redis.asyncio.ConnectionPool.from_url(url, **options)
         self._codec = _Codec(self._pool)
 
     async def run(self, stage: Stage) -> None:
@@ -245,11 +263,12 @@ class AsyncClient:
         try:
             commands = attempt.build_commands()
             await connection.send_packed_command(self._codec.encode_commands(commands))
-            for _ in commands:
+            while len(replies) < len(commands):
                 try:
                     replies.append(await connection.read_response())
                 except redis.ResponseError as error:
                     replies.append(error)
+                _append_received_replies(connection, replies, len(commands))
         except BaseException as error:
             attempt.record_interruption(error, len(replies))
             await connection.disconnect(nowait=True)
