@@ -69,7 +69,11 @@ moves it to `lostPipelines`, and a later pipeline with that first write is refus
 | How many pipelines are refused? | One, and all for one timeout if the client had timed out | Always all: each cancelled context would block a hot counter for seconds. Always one: another caller can take that refusal |
 | Where does a long resend end? | At an invalid line, after which the connection runs nothing | A pause of 25 ms, which a starved client exceeds |
 
+A model-run test then found no repeat in 35 pauses of the sidecar, the client or storage, but two faults. With packets dropped for 5 s, the close was still in retransmission when the resend arrived, so a
+connection with unacknowledged output past its deadline now counts too. A first attempt that was itself dropped arrives after its resend, with a fresh timestamp. So after a silence of 80% of the timeout, a write
+waits until its connection has been quiet for three round trips, and does not run if the close has arrived by then. 15 cuts of 3 to 10 s under 24 callers then repeated no write. And pipelines that shared only a first `SET heartbeat 1` were all refused for 5 s, so the next 256 bytes are compared, as far as both have arrived.
+
 **Tests.** resend_guard_test.go in `resp`, and `TestStalledSidecarRepeatsNoGoRedisPipeline` in test/redis.
 
 **Still open.** The guard's memory is one process's, so a resend to a restarted or another sidecar runs again (`TestExpectedFailureResendToAnotherSidecarRunsAgain`). So does that of a
-client whose timeout is unknown. If a client gives up before its known timeout, another caller's identical write can take its one refusal. Outside Linux, only deadlines and failed writes reveal a loss.
+client whose timeout is unknown. So does a resend after a reset that only the client has received, and a delayed first attempt whose close is lost again. If a client gives up before its known timeout, another caller's identical write can take its one refusal. Outside Linux, only deadlines and failed writes reveal a loss.

@@ -9,6 +9,4 @@ or 2,500 and the default.
 
 **Fix.** The commit is reverted. It had [removed its own bug](long-pipelines-time-out.md) only in part.
 
-**Test.** `resp.TestExpectedFailureNoPipelineIsShedWhileRoundsTimeOut` fails with it.
-
-**Cost.** Long pipelines time out as before.
+**Test.** `resp.TestWindowHalvesWhileRoundsTimeOutAndRecovers` requires that the limit which replaced it admits single commands during an outage.

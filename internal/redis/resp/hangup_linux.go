@@ -3,6 +3,7 @@ package resp
 import (
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -61,4 +62,17 @@ func getSocketState(socket syscall.RawConn) socketState {
 		state.hasUnacknowledgedOutput = unacknowledgedBytes > 0
 	})
 	return state
+}
+
+// acknowledgeInput sends any delayed acknowledgement, after which a client retransmits the rest of its data. It returns the
+// connection's lowest round-trip time, or 0.
+func acknowledgeInput(socket syscall.RawConn) (roundTripTime time.Duration) {
+	// These calls fail only for a socket that is closed or not TCP.
+	_ = socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			roundTripTime = time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
+		}
+	})
+	return roundTripTime
 }

@@ -2,7 +2,10 @@
 
 package resp
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 // A hangupMonitor reports nothing on this system, so a lost pipeline is known only once it is overdue or its session has failed.
 type hangupMonitor struct{}
@@ -14,3 +17,5 @@ func (*hangupMonitor) addSocket(syscall.RawConn, int32) error { return nil }
 func (*hangupMonitor) listHangups() []int32 { return nil }
 
 func getSocketState(syscall.RawConn) socketState { return socketState{} }
+
+func acknowledgeInput(syscall.RawConn) time.Duration { return 0 }

@@ -1,68 +1,102 @@
 package resp
 
 import (
-	"maps"
+	"bytes"
+	"slices"
 	"time"
 )
 
 const (
 	// lostPipelineLifetime exceeds the time that a library takes for all its attempts.
 	lostPipelineLifetime = time.Minute
-	// maxLostPipelines bounds the table to about 8 MiB.
-	maxLostPipelines = 1 << 16
+	// maxLostPipelines bounds the table to about 16 MiB.
+	maxLostPipelines = 1 << 15
+	// maxComparedBytes tell apart the pipelines that merely share their first write.
+	maxComparedBytes = 256
 )
 
+// A pipelineStart identifies a pipeline by the part that has arrived when its first write is due.
+type pipelineStart struct {
+	// hash covers the client's host and the first write.
+	hash uint64
+	// following has the input after that write.
+	following      [maxComparedBytes]byte
+	followingBytes int
+}
+
+func newPipelineStart(hash uint64, following []byte) pipelineStart {
+	start := pipelineStart{hash: hash}
+	start.followingBytes = copy(start.following[:], following)
+	return start
+}
+
+// matches compares the input that both have, because a pipeline can arrive in parts of any size.
+func (s *pipelineStart) matches(other *pipelineStart) bool {
+	size := min(s.followingBytes, other.followingBytes)
+	return s.hash == other.hash && bytes.Equal(s.following[:size], other.following[:size])
+}
+
 // lostPipelines has the pipelines that may have applied writes and whose clients have closed the connection without
-// reading all replies. The key is the hash of the client's host and the pipeline's first write. The zero value is empty.
+// reading all replies. The zero value is empty.
 type lostPipelines struct {
-	byHash  map[uint64]lostPipeline
+	byHash  map[uint64][]*lostPipeline
+	count   int
 	sweptAt time.Time
 }
 
 type lostPipeline struct {
-	// expectedCount is the number of resends that have not arrived.
-	expectedCount int
-	// refusesAllUntil keeps another caller's identical write from being taken for the resend, which would then run.
+	start pipelineStart
+	// isResent is set once a pipeline has matched.
+	isResent bool
+	// refusesAllUntil keeps another caller's identical pipeline from being taken for the resend, which would then run.
 	refusesAllUntil time.Time
 	expiresAt       time.Time
 }
 
-// addPipeline makes matchResend true for the next pipeline with hash, and for all that arrive within refusalPeriod.
-func (l *lostPipelines) addPipeline(now time.Time, hash uint64, refusalPeriod time.Duration) {
+// addPipeline makes matchResend true for the next pipeline that matches start, and for all that arrive within refusalPeriod.
+func (l *lostPipelines) addPipeline(now time.Time, start pipelineStart, refusalPeriod time.Duration) {
 	if l.byHash == nil {
-		l.byHash = map[uint64]lostPipeline{}
+		l.byHash = map[uint64][]*lostPipeline{}
 	}
 	l.deleteExpired(now)
-	lost, found := l.byHash[hash]
-	if !found && len(l.byHash) >= maxLostPipelines {
+	if l.count == maxLostPipelines {
 		return
 	}
-	if now.After(lost.expiresAt) {
-		lost = lostPipeline{}
+	lost := &lostPipeline{start: start, expiresAt: now.Add(max(lostPipelineLifetime, refusalPeriod))}
+	if refusalPeriod > 0 {
+		lost.refusesAllUntil = now.Add(refusalPeriod)
 	}
-	lost.expectedCount++
-	lost.expiresAt = now.Add(max(lostPipelineLifetime, refusalPeriod))
-	if until := now.Add(refusalPeriod); refusalPeriod > 0 && until.After(lost.refusesAllUntil) {
-		lost.refusesAllUntil = until
-	}
-	l.byHash[hash] = lost
+	l.byHash[start.hash] = append(l.byHash[start.hash], lost)
+	l.count++
 }
 
-// matchResend reports whether a pipeline with hash may be the resend of a lost one, and counts it as that.
-func (l *lostPipelines) matchResend(arrivedAt time.Time, hash uint64) bool {
+// matchResend reports whether a pipeline may be the resend of a lost one, and counts it as that.
+func (l *lostPipelines) matchResend(arrivedAt time.Time, start *pipelineStart) (isResend bool) {
 	l.deleteExpired(arrivedAt)
-	lost, found := l.byHash[hash]
-	if !found || arrivedAt.After(lost.expiresAt) || lost.expectedCount == 0 && arrivedAt.After(lost.refusesAllUntil) {
-		return false
+	for _, lost := range l.byHash[start.hash] {
+		switch {
+		case arrivedAt.After(lost.expiresAt) || !lost.start.matches(start):
+		case !lost.isResent:
+			lost.isResent = true
+			return true
+		case arrivedAt.Before(lost.refusesAllUntil):
+			isResend = true
+		}
 	}
-	lost.expectedCount = max(lost.expectedCount-1, 0)
-	l.byHash[hash] = lost
-	return true
+	return isResend
 }
 
 func (l *lostPipelines) deleteExpired(now time.Time) {
-	if len(l.byHash) > 0 && now.Sub(l.sweptAt) >= lostPipelineLifetime {
-		l.sweptAt = now
-		maps.DeleteFunc(l.byHash, func(_ uint64, lost lostPipeline) bool { return now.After(lost.expiresAt) })
+	if l.count == 0 || now.Sub(l.sweptAt) < lostPipelineLifetime {
+		return
+	}
+	l.sweptAt, l.count = now, 0
+	for hash, pipelines := range l.byHash {
+		pipelines = slices.DeleteFunc(pipelines, func(lost *lostPipeline) bool { return now.After(lost.expiresAt) })
+		l.byHash[hash] = pipelines
+		l.count += len(pipelines)
+		if len(pipelines) == 0 {
+			delete(l.byHash, hash)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"strings"
@@ -11,8 +12,13 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// resendAbortLine is not valid RESP; see abortLine.
-const resendAbortLine = "OUTCOMEUNKNOWN the rest of this pipeline has not run again\r\n"
+const (
+	// resendAbortLine is not valid RESP; see abortLine.
+	resendAbortLine = "OUTCOMEUNKNOWN the rest of this pipeline has not run again\r\n"
+	// waitForDelayedClose ends after quietRoundTripCount round trips without input, or the client's timeout over closeWaitDivisor.
+	quietRoundTripCount = 3
+	closeWaitDivisor    = 10
+)
 
 var (
 	errResend   = errors.New("the client has sent a long pipeline again")
@@ -36,13 +42,20 @@ type resendState struct {
 	boundary pipelineBoundary
 	// isJudged is set once the current pipeline has had a write, and isRefusing if that was a resend.
 	isJudged, isRefusing bool
-	// hasWrites is set while the sender has writeHashes.
+	// hasWrites is set while the sender has starts.
 	hasWrites bool
+	// inputAt is when the latest input was read. followsSilence is set if its pipeline can have been sent a whole timeout earlier.
+	inputAt        time.Time
+	followsSilence bool
 }
 
 // startResendInput follows recordArrival.
 func (s *session) startResendInput() {
-	from := s.pipeline.sender
+	now, from := time.Now(), s.pipeline.sender
+	if s.resend.boundary != boundaryNone {
+		s.resend.followsSilence = now.Sub(cmp.Or(s.resend.inputAt, s.connectedAt)) >= s.pipeline.clientTimeout.duration/100*endPercent
+	}
+	s.resend.inputAt = now
 	if from == nil {
 		return
 	}
@@ -83,7 +96,7 @@ func (s *session) finishResendInput() {
 		s.fail(errResend)
 	}
 	s.resend.isRefusing = false
-	from.mayContinue.Store(isLong)
+	from.isUnconfirmed.Store(s.resend.hasWrites)
 	from.isBusy.Store(false)
 }
 
@@ -119,9 +132,13 @@ func (s *session) isResentWrite(arguments [][]byte) bool {
 		return false
 	}
 	s.resend.isJudged, s.resend.hasWrites = true, true
+	if s.resend.followsSilence {
+		s.waitForDelayedClose()
+	}
+	start := newPipelineStart(hash, s.reader.buffer[s.reader.start:])
 	for {
-		if verdict := guard.judgeWrite(from, hash, s.pipeline.arrivedAt); verdict != verdictUndecided {
-			if verdict == verdictAbandoned && strings.HasPrefix(s.settings.libraryName, "go-redis") {
+		if verdict := guard.judgeWrite(from, &start, s.pipeline.arrivedAt); verdict != verdictUndecided {
+			if verdict == verdictAbandoned && (s.resend.followsSilence || strings.HasPrefix(s.settings.libraryName, "go-redis")) {
 				// Its resend may have run already. Other clients can close their sending side and still expect their writes to run.
 				s.flushPending()
 				s.pipeline.refusals.refuseAll(closingRefusal)
@@ -132,6 +149,18 @@ func (s *session) isResentWrite(arguments [][]byte) bool {
 			return true
 		}
 		time.Sleep(memoryPollInterval)
+	}
+}
+
+// waitForDelayedClose receives until the connection is quiet for a few round trips. If the network has held a pipeline back
+// until its client has closed the connection and resent it, the end of the stream follows that closely.
+func (s *session) waitForDelayedClose() {
+	socket := s.pipeline.sender.socket
+	for deadline := time.Now().Add(s.pipeline.clientTimeout.duration / closeWaitDivisor); socket != nil && time.Now().Before(deadline); {
+		time.Sleep(min(quietRoundTripCount*acknowledgeInput(socket), time.Until(deadline)))
+		if sample := s.input.readAhead(maxSampledBytes); sample.arrivedAt.IsZero() || sample.isTruncated {
+			return
+		}
 	}
 }
 

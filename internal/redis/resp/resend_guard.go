@@ -44,14 +44,14 @@ type sender struct {
 	dueAt atomic.Int64
 	// isBusy is set from the arrival of an input until the last replies of its pipeline.
 	isBusy atomic.Bool
-	// mayContinue is set if the latest input has been answered, but may not have ended its pipeline.
-	mayContinue atomic.Bool
+	// isUnconfirmed is set from the last replies to a pipeline with writes until the socket is found idle after dueAt.
+	isUnconfirmed atomic.Bool
 	// isAborted is set before the sidecar closes the socket, which removes it from the hangupMonitor.
 	isAborted atomic.Bool
 	// hasEffects is set once the current pipeline has started a round trip.
 	hasEffects atomic.Bool
-	// writeHashes has the first write after each possible start of the current pipeline. resendGuard.mutex protects it.
-	writeHashes []uint64
+	// starts has each possible start of the current pipeline. resendGuard.mutex protects it.
+	starts []pipelineStart
 }
 
 // socketState is what the kernel knows about the client's side of a connection.
@@ -100,11 +100,11 @@ func (g *resendGuard) removeSender(removed *sender, isLost bool, refusalPeriod t
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if isLost {
-		for _, hash := range removed.writeHashes {
-			g.lost.addPipeline(time.Now(), hash, refusalPeriod)
+		for _, start := range removed.starts {
+			g.lost.addPipeline(time.Now(), start, refusalPeriod)
 		}
 	}
-	removed.writeHashes = nil
+	removed.starts = nil
 	delete(g.senders, removed.id)
 }
 
@@ -128,11 +128,11 @@ func (g *resendGuard) hashWrite(from *sender, parts ...[]byte) uint64 {
 func (g *resendGuard) clearWrites(from *sender) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	from.writeHashes = from.writeHashes[:0]
+	from.starts = from.starts[:0]
 }
 
 // judgeWrite decides on the first write of a pipeline that arrived at arrivedAt, and records it unless that is undecided.
-func (g *resendGuard) judgeWrite(from *sender, hash uint64, arrivedAt time.Time) resendVerdict {
+func (g *resendGuard) judgeWrite(from *sender, start *pipelineStart, arrivedAt time.Time) resendVerdict {
 	var hangupIDs []int32
 	if hangups, err := getHangupMonitor(); err == nil {
 		hangupIDs = hangups.listHangups()
@@ -142,16 +142,16 @@ func (g *resendGuard) judgeWrite(from *sender, hash uint64, arrivedAt time.Time)
 	now := time.Now()
 	g.scanOverdueLocked(now)
 	hasSameWrite := func(other *sender) bool {
-		return other != nil && other != from && slices.Contains(other.writeHashes, hash)
+		return other != nil && other != from && other.hasStart(start)
 	}
 	if slices.ContainsFunc(hangupIDs, func(id int32) bool { return hasSameWrite(g.senders[id]) }) ||
 		slices.ContainsFunc(g.overdue, func(other *sender) bool { return hasSameWrite(other) && other.isOverdue(now) }) {
 		return verdictUndecided
 	}
-	if !slices.Contains(from.writeHashes, hash) {
-		from.writeHashes = append(slices.Delete(from.writeHashes, 0, max(len(from.writeHashes)+1-maxPipelineStarts, 0)), hash)
+	if !from.hasStart(start) {
+		from.starts = append(slices.Delete(from.starts, 0, max(len(from.starts)+1-maxPipelineStarts, 0)), *start)
 	}
-	if g.lost.matchResend(arrivedAt, hash) {
+	if g.lost.matchResend(arrivedAt, start) {
 		return verdictResend
 	}
 	if slices.Contains(hangupIDs, from.id) {
@@ -172,16 +172,26 @@ func (g *resendGuard) scanOverdueLocked(now time.Time) {
 	}
 }
 
-// isOverdue reports whether the client may have closed the connection although the kernel does not report that. The
-// end of the stream arrives after the rest of a long pipeline, for which the socket may have no room.
+// hasStart requires resendGuard.mutex.
+func (s *sender) hasStart(start *pipelineStart) bool {
+	for index := range s.starts {
+		if s.starts[index].matches(start) {
+			return true
+		}
+	}
+	return false
+}
+
+// isOverdue reports whether the client may have closed the connection although the kernel does not report that. The network
+// may be losing packets, and the end of the stream follows the rest of a long pipeline, for which the socket may have no room.
 func (s *sender) isOverdue(now time.Time) bool {
 	if isAborted := s.isAborted.Load(); isAborted || !s.isPastDue(now) {
 		return isAborted
 	}
-	if s.mayContinue.Load() && !hasSocketData(s.socket) {
-		s.mayContinue.Store(false)
+	if s.isUnconfirmed.Load() && !hasSocketData(s.socket) && (s.socket == nil || !getSocketState(s.socket).hasUnacknowledgedOutput) {
+		s.isUnconfirmed.Store(false)
 	}
-	return s.mayContinue.Load() || s.isBusy.Load()
+	return s.isUnconfirmed.Load() || s.isBusy.Load()
 }
 
 func (s *sender) isPastDue(now time.Time) bool {

@@ -60,12 +60,14 @@ func TestResendOfRunningPipelineIsRefused(t *testing.T) {
 func TestResendAfterUnreadRepliesIsRefusedOnce(t *testing.T) {
 	f := newFixture(t, Options{})
 	first, second := f.dialAsGoRedis(), f.dialAsGoRedis()
-	first.exchange("incr a")
+	first.exchange("incr a;incr b")
 	waitUntil(t, "the reply has arrived", func() bool { return hasSocketData(findSocket(first.Conn)) })
 	requireNoError(t, first.Close())
-	second.exchange("incr b", ":1")
+	second.exchange("incr c", ":1")
+	second.exchange("incr a;incr c", ":2", ":2")
+	// The first part of the resend arrives alone.
 	second.exchange("incr a", "-OUTCOMEUNKNOWN")
-	second.exchange("incr a", ":2")
+	second.exchange("incr a", ":3")
 }
 
 func TestRepeatedWriteRunsIfItsRepliesWereRead(t *testing.T) {
@@ -122,11 +124,45 @@ func TestWriteIsNotRepeatedWhileItsFirstAttemptIsOverdue(t *testing.T) {
 	f.dial().exchange("incr a", "-OUTCOMEUNKNOWN")
 }
 
+// A full receive buffer keeps the replies unacknowledged, as a network that loses packets does.
+func TestWriteIsNotRepeatedWhileItsRepliesAreUnacknowledged(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the test needs getSocketState")
+	}
+	const clientTimeout = time.Second
+	f := newFixture(t, Options{ClientTimeout: clientTimeout})
+	first, second := f.dial(), f.dial()
+	requireNoError(t, first.Conn.(*net.TCPConn).SetReadBuffer(4<<10))
+	first.send(encodeCommand("echo", strings.Repeat("x", 256<<10)) + "incr a\r\n")
+	waitUntil(t, "the write has been answered", func() bool { return f.server.stats.commandCount.Load() == 2 })
+	time.Sleep(clientTimeout)
+	second.exchange("incr a", "-OUTCOMEUNKNOWN")
+}
+
+// The network has delayed a long pipeline past its client's timeout, so it arrives together with the end of the stream.
+func TestDelayedPipelineOfClosedConnectionDoesNotRun(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the test needs a hangupMonitor")
+	}
+	const clientTimeout = time.Second
+	f := newFixture(t, Options{ClientTimeout: clientTimeout})
+	c := f.dial()
+	c.exchange("incr b", ":1")
+	time.Sleep(clientTimeout)
+	// The session needs this mutex at the start of an input that follows a write, so it continues only after the client has closed the connection.
+	f.server.resends.mutex.Lock()
+	c.send(strings.Repeat("incr a\r\n", 1000))
+	requireNoError(t, c.Close())
+	f.server.resends.mutex.Unlock()
+	waitUntil(t, "the session has ended", func() bool { return f.server.countConnections() == 0 })
+	f.dial().exchange("get a", "$-1")
+}
+
 func TestLostPipelineIsRefusedForItsPeriodAndOnce(t *testing.T) {
 	var lost lostPipelines
 	start := time.Now()
 	for hash := range uint64(3) {
-		lost.addPipeline(start, hash, 5*time.Second)
+		lost.addPipeline(start, pipelineStart{hash: hash}, 5*time.Second)
 	}
 	for index, step := range []struct {
 		age      time.Duration
@@ -136,7 +172,7 @@ func TestLostPipelineIsRefusedForItsPeriodAndOnce(t *testing.T) {
 		{0, 3, false}, {0, 0, true}, {4 * time.Second, 0, true}, {6 * time.Second, 0, false},
 		{30 * time.Second, 1, true}, {30 * time.Second, 1, false}, {2 * lostPipelineLifetime, 2, false},
 	} {
-		if actual := lost.matchResend(start.Add(step.age), step.hash); actual != step.expected {
+		if actual := lost.matchResend(start.Add(step.age), &pipelineStart{hash: step.hash}); actual != step.expected {
 			t.Errorf("step=%d has is_resend=%t, expected %t", index, actual, step.expected)
 		}
 	}
