@@ -87,7 +87,7 @@ func listPIDsByRole(t *testing.T, f *fixture, target backend) map[string][]int {
 	pidsByRole := map[string][]int{}
 	if f != nil {
 		for _, node := range f.cluster.Manifest().Nodes {
-			pidsByRole[string(node.Role)] = append(pidsByRole[string(node.Role)], node.PID)
+			pidsByRole[node.Role] = append(pidsByRole[node.Role], node.PID)
 		}
 	}
 	if started, isHTTP := target.(*httpBackend); isHTTP {

@@ -44,16 +44,16 @@ type resendState struct {
 	isJudged, isRefusing bool
 	// hasWrites is set while the sender has starts.
 	hasWrites bool
-	// inputAt is when the latest input was read. followsSilence is set if its pipeline can have been sent a whole timeout earlier.
-	inputAt        time.Time
-	followsSilence bool
+	// inputAt is when the latest input was read. silence is the time without input before its pipeline.
+	inputAt time.Time
+	silence time.Duration
 }
 
 // startResendInput follows recordArrival.
 func (s *session) startResendInput() {
 	now, from := time.Now(), s.pipeline.sender
 	if s.resend.boundary != boundaryNone {
-		s.resend.followsSilence = now.Sub(cmp.Or(s.resend.inputAt, s.connectedAt)) >= s.pipeline.clientTimeout.duration/100*endPercent
+		s.resend.silence = now.Sub(cmp.Or(s.resend.inputAt, s.connectedAt))
 	}
 	s.resend.inputAt = now
 	if from == nil {
@@ -132,13 +132,14 @@ func (s *session) isResentWrite(arguments [][]byte) bool {
 		return false
 	}
 	s.resend.isJudged, s.resend.hasWrites = true, true
-	if s.resend.followsSilence {
+	mayBeDelayed := s.resend.silence >= s.pipeline.clientTimeout.duration/100*endPercent
+	if mayBeDelayed {
 		s.waitForDelayedClose()
 	}
 	start := newPipelineStart(hash, s.reader.buffer[s.reader.start:])
 	for {
 		if verdict := guard.judgeWrite(from, &start, s.pipeline.arrivedAt); verdict != verdictUndecided {
-			if verdict == verdictAbandoned && (s.resend.followsSilence || strings.HasPrefix(s.settings.libraryName, "go-redis")) {
+			if verdict == verdictAbandoned && (mayBeDelayed || strings.HasPrefix(s.settings.libraryName, "go-redis")) {
 				// Its resend may have run already. Other clients can close their sending side and still expect their writes to run.
 				s.flushPending()
 				s.pipeline.refusals.refuseAll(closingRefusal)
