@@ -8,13 +8,10 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
-	"github.com/kiwave/kvgate/internal/wire"
 )
 
 func (e *queueExecutor) StartAction(uint64, int32) ActionExecutor {
-	return func(operations []*wire.Operation, timeout time.Duration, results []*wire.Result) []*wire.Result {
-		return e.ExecuteIndependent(operations, timeout, admission.Decision{}, results)
-	}
+	return e.ExecuteIndependent
 }
 
 // The executor serves 125 actions of two pipelines per second, and sheds nothing, like a cluster that sees only a pool's closed loop.
@@ -54,6 +51,36 @@ func TestLongReplyWaitsShedNewNamedActions(t *testing.T) {
 		if promptCount < 250 || refusedCount < 1250 || executor.refusedCount.Load() != int64(refusedCount) {
 			t.Errorf("of 2,500 actions, %d were served within the timeout, %d refused and %d counted as refused, expected at least 250 and 1,250",
 				promptCount, refusedCount, executor.refusedCount.Load())
+		}
+	})
+}
+
+// An action of 30 ordered writes takes 30 ms alone, so 128 of them would take almost 4 s.
+func TestNamedActionsFinishOnSmallCluster(t *testing.T) {
+	runWithQueue(t, admission.Shedding{}, func(t *testing.T, _ *queueExecutor, server *Server) {
+		var clients sync.WaitGroup
+		var promptCount, lateCount atomic.Int32
+		for index := range 100 + 1500 {
+			// The load is 60% of the capacity, and then five times it.
+			if index < 100 {
+				time.Sleep(44 * time.Millisecond)
+			}
+			time.Sleep(6 * time.Millisecond)
+			clients.Go(func() {
+				connection, startedAt := connectThroughPipe(t, server), time.Now()
+				defer connection.Close()
+				connection.exchange(fmt.Sprint("KVGATE.ACTION ", index), "+OK")
+				connection.send(formatIncrements(30))
+				switch isServed := connection.expectLines(make([]string, 30)...)[29] == "+OK"; {
+				case isServed && time.Since(startedAt) < DefaultTimeout:
+					promptCount.Add(1)
+				case isServed || index < 100:
+					lateCount.Add(1)
+				}
+			})
+		}
+		if clients.Wait(); lateCount.Load() > 0 || promptCount.Load() < 100+250 {
+			t.Errorf("late_count=%d and prompt_count=%d, expected 0 and at least 350", lateCount.Load(), promptCount.Load())
 		}
 	})
 }
