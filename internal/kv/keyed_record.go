@@ -97,11 +97,8 @@ func (r *record) appendKeyedEncoding(buffer, key []byte) (_ []byte, err error) {
 
 // decodeKeyedRecord verifies the checksum, and returns a record that does not alias encoded.
 func decodeKeyedRecord(key, encoded []byte) (*record, error) {
-	if len(encoded) <= crc32.Size {
-		return nil, fmt.Errorf("request record has only %d bytes", len(encoded))
-	}
-	if actual, expected := layout.ComputeChecksum(key, encoded[crc32.Size:]), binary.BigEndian.Uint32(encoded); actual != expected {
-		return nil, fmt.Errorf("request record has checksum=%#x, expected %#x", actual, expected)
+	if err := verifyKeyedRecord(key, encoded); err != nil {
+		return nil, err
 	}
 	flags, rest := encoded[crc32.Size], encoded[crc32.Size+1:]
 	decoded := &record{isFence: flags&recordFlagFence != 0, isDetached: flags&recordFlagDetached != 0, isShared: flags&recordFlagShared != 0}
@@ -155,4 +152,15 @@ func cutResultOwner(encoded []byte) (owner resultOwner, rest []byte, ok bool) {
 	owner = resultOwner{isSet: true, hash: binary.BigEndian.Uint64(encoded), tag: [partitionTagBytes]byte(encoded[layout.PositionBytes:])}
 	owner.version, rest, ok = layout.CutUvarint(encoded[layout.PositionBytes+partitionTagBytes:])
 	return owner, rest, ok
+}
+
+// verifyKeyedRecord checks that encoded is what a replica has encoded for key, without an allocation.
+func verifyKeyedRecord(key, encoded []byte) error {
+	if len(encoded) <= crc32.Size {
+		return fmt.Errorf("request record has only %d bytes", len(encoded))
+	}
+	if actual, expected := layout.ComputeChecksum(key, encoded[crc32.Size:]), binary.BigEndian.Uint32(encoded); actual != expected {
+		return fmt.Errorf("request record has checksum=%#x, expected %#x", actual, expected)
+	}
+	return nil
 }

@@ -135,6 +135,8 @@ func (r *SnapshotReceiver) validateEntry(key, value []byte) (segment, error) {
 		_, err = layout.DecodeStoredRow(key, value)
 	case decoded.segment.table == tableChanges:
 		_, err = decodeChangeRecord(key, value)
+	case decoded.segment.isKeyed():
+		err = verifyKeyedRecord(key, value)
 	default:
 		_, err = decodeRecord(key, value)
 	}

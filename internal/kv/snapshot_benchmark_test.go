@@ -13,6 +13,7 @@ import (
 func BenchmarkSnapshot(b *testing.B) {
 	const chunkBytes = 1 << 20
 	source, random := newBenchmarkFixture(b, 64<<20), rand.New(rand.NewPCG(1, 1))
+	source.setEntryVersion(wire.MaxEntryVersion)
 	for partitionIndex := range benchmarkPartitionCount {
 		partitionKey := formatPartitionKey(partitionIndex)
 		source.apply(generateOperations(benchmarkRowCount, func(index int) *wire.Operation {

@@ -148,3 +148,26 @@ func FuzzSnapshotChunk(f *testing.F) {
 		}
 	})
 }
+
+// The damage precedes the chunk's checksum, as a fault of the sender's memory would.
+func TestReceiverRejectsEveryDamagedEntry(t *testing.T) {
+	source := newFixture(t).setEntryVersion(wire.MaxEntryVersion)
+	source.apply(withRequestID(newPut("partition", "sort", "value"), newNativeID(source.timeMs, "partition")))
+	state, chunks := source.shard.State(), source.readChunks(1<<20)
+	entries := chunks[0][chunkHeaderBytes : len(chunks[0])-chunkChecksumBytes]
+	entryCount := 0
+	for rest := entries; len(rest) > 0; entryCount++ {
+		key, value, next, err := cutChunkEntry(rest)
+		requireNoError(t, err)
+		rest = next
+		value[len(value)-1] ^= 1
+		stream := chunkStream{state: state}
+		if newEmptyFixture(t).installChunks(state, [][]byte{stream.sealChunk(append(stream.startChunk(nil), entries...), true)}) == nil {
+			t.Errorf("installed a damaged value for key=%x", key)
+		}
+		value[len(value)-1] ^= 1
+	}
+	if entryCount != 2 {
+		t.Errorf("entry_count=%d, expected a row and a record", entryCount)
+	}
+}
