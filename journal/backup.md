@@ -235,3 +235,26 @@ A million strings took 32 to 35 s on 4 vCPUs. In a fourth run of 33 s, the stora
 In 8 s of one node's profile, 62% was `loadKey`: a `SET` of an absent key looks for a string, a list header and a hash field in Pebble, on every replica. Nothing was changed.
 
 Buffering partitions did not slow the export of those keys: 0.6 to 0.8 s in six runs, against 0.8 to 1.4 s before. The earlier build ran first in each pair, and its three slowest runs were the first after an import.
+
+## Restoring by ingestion
+
+A [rebuild](repair-speed.md) ingests tables, so its path was considered for restores. On the same rows (1.02 GB, 2 million rows of text with a record each) and the same busy
+machine, a restore took 18 to 20 CPU-seconds per GB on each replica and 14 in the command. A rebuild's receiver took about 6, which is the limit for a restore too.
+
+| Share of a replica's CPU time in a restore, in two profiles | | With ingestion at each replica |
+| --- | --- | --- |
+| Flushes, and the file writes of all tables | About 30% | Stays: each byte is compressed and written once |
+| Compactions | 13 to 17% | Goes |
+| Sorting a step, and the memtable | About 16% | Goes |
+| Decoding and encoding the entries | About 13% | Stays |
+| The log, the network and the runtime | The rest | Stays |
+
+No option was built. These are the reasons, and the gains are estimates from that table.
+
+| Option | Gain | Why not |
+| --- | --- | --- |
+| Each replica collects a part's steps in a table, and ingests it at the part's mark | 1.5 times | The applied index would run ahead of the store for a whole part. Flushes, log truncation, snapshots, splits and checksums all rely on the opposite. A step cannot be its own table: that is 4 million files per TB |
+| Load one replica, and rebuild the other two | 1.7 times | It serves only empty shards, so not `--into-namespace`, and a lost node loses the loaded parts |
+| The command sends snapshots to all three replicas | 3 times | It too serves only empty shards. The command would have to write the store's format, and to choose an applied index that no log has |
+
+The estimate for 40 TB in 6 hours is 1.1 cores of each node, so the target does not need any of them.

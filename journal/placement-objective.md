@@ -88,6 +88,22 @@ The doubling wait alone, from 3 s, would copy a shard ten times before it reache
 The first version remembered only nodes above 85%, and 3 of 2,000 seeds still repeated a move. A node above 75% now blocks only the moves of ranks 8 and 9, so that no shard waits for its zone.
 2,000 seeds pass with and without a reported growth. `sim.TestMoveThatDoesNotFitLeavesItsTargetSpaceToGrow` has the real receiver.
 
+## Bad links, on real processes
+
+`scripts/test-network-faults` runs five nodes with TLS in network namespaces of their own, with the default delays, and drops packets with nftables. A client writes
+about four values of 8 KB a second. No write failed in any run, and every one was read back. The times run from 3 s before the fault.
+
+| Fault | Fully replicated after | Result |
+| --- | --- | --- |
+| Two voters cannot reach each other | 125 s | One of them moved to the spare of its zone |
+| The same in one direction | 124 s | The same |
+| A voter loses every packet above 1,000 bytes | 126 and 129 s | It was replaced |
+| A voter dies, and another cannot reach the spare of that zone | 35 and 36 s | The repair used the spare of another zone |
+| A voter dies, and one of two spares of that zone loses large packets | 40 s | The repair used the other spare |
+
+With TLS a node without large packets soon counts as silent, because no new connection finishes its handshake. So in the first version of the last case, where that spare was the
+only other node of its zone, the whole zone counted as down and the repair waited. The status named the wait of 10 minutes, which is the rule for a zone's outage.
+
 ## Slow recoveries in the simulation
 
 Seeds 57 and 69 take 16 to 20 s to report full replication. Their faults restart one node three times within 20 s, which is a [crash loop](bugs/crash-loop-is-never-replaced.md).
