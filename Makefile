@@ -45,7 +45,7 @@ test-nocgo: ## Run the tests of the packages that differ in a build without cgo
 test-race: test-race-packages test-race-simulation ## Run the short tests with the race detector
 
 test-race-packages:
-	go test -race -short -cpu=1 $$(go list ./... | grep -v -e /internal/testing/sim$$ -e /internal/admission$$)
+	go test -race -short -cpu=1 -timeout=20m $$(go list ./... | grep -v -e /internal/testing/sim$$ -e /internal/admission$$)
 	go test -race -short -cpu=4 ./internal/kv -run='NeverGoBackwards|SeeWholeCommits|KeepBatchOrder|SkipNoLiveRow'
 
 test-race-simulation:
