@@ -40,14 +40,25 @@ func (a *allocation) classifyFlows(table *flowTable, capacity, actionCost float6
 	// A flow has grown if it has doubled, and if its growth is nearer to that of the total than to none.
 	steadyRatio := max(math.Sqrt(table.total.predictDemand(actionCost)/max(table.total.usualDemand, 1)), 2)
 	var steady flowMeter
-	var grownExcess float64
+	var grownExcess, maxGrowth float64
+	computeGrowth := func(flow *flowMeter) float64 {
+		return flow.predictDemand(actionCost) - steadyRatio*(flow.usualDemand+actionCost)
+	}
+	for claimIndex := range a.claims {
+		for index := range a.claims[claimIndex].flows {
+			maxGrowth = max(maxGrowth, computeGrowth(&a.claims[claimIndex].flows[index]))
+		}
+	}
 	for claimIndex := range a.claims {
 		current := &a.claims[claimIndex]
 		for index := range current.flows {
 			flow := &current.flows[index]
 			demand := flow.predictDemand(actionCost)
-			growth := demand - steadyRatio*(flow.usualDemand+actionCost)
-			if current.demands[index], current.total, current.hasGrown[index] = demand, current.total+demand, growth > 0; growth > 0 {
+			growth := computeGrowth(flow)
+			current.demands[index] = demand
+			current.total += demand
+			// A small flow doubles on one gateway whenever its pool moves a connection there.
+			if current.hasGrown[index] = growth > minShare*maxGrowth; current.hasGrown[index] {
 				a.grownDemand, grownExcess = a.grownDemand+growth, grownExcess+demand-flow.usualDemand
 			} else {
 				steady.add(flow)

@@ -83,7 +83,10 @@ func (c *Controller) RecordWork(now time.Time, info *RequestInfo, work Work) {
 	c.closeDueWindowLocked(now)
 	// One large request is no burst, and must not set the cost of an action.
 	cost := calls + min(float64(work.Bytes)/bytesPerCall, c.demand.recent.cost/minSampleCount)
-	request := traffic{cost: cost, calls: calls, requests: 1, starts: starts, offeredStarts: starts * offeredCount, actions: info.countActions()}
+	request := traffic{
+		cost: cost, calls: calls, requests: 1, starts: starts, actions: info.countActions(),
+		offeredStarts: starts * offeredCount, offeredCost: cost * offeredCount,
+	}
 	if c.demand.window.addTraffic(1, &request); offeredCount > 1 || !c.isOverloaded {
 		c.demand.sampleCount += starts / offeredCount
 	}

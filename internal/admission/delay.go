@@ -80,8 +80,11 @@ type delayMeter struct {
 // hasLongQueue reports whether, by Little's law, enough requests wait for their number to explain the delay.
 // Otherwise it comes from outside, such as from a busy machine or a slow disk, and shedding would not lower it.
 func (d *delayMeter) hasLongQueue() bool {
-	return d.recent.sum/delayTimeConstant.Seconds() >= minSampleCount
+	return d.computeQueueLength() >= minSampleCount
 }
+
+// computeQueueLength returns the mean number of waiting requests.
+func (d *delayMeter) computeQueueLength() float64 { return d.recent.sum / delayTimeConstant.Seconds() }
 
 func (d *delayMeter) addSample(delay float64) {
 	d.window.add(delay, 1)

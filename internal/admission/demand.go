@@ -21,8 +21,8 @@ const (
 // traffic has sums over admitted requests. The unit of cost is a call.
 type traffic struct {
 	cost, calls, requests float64
-	// starts sums RequestInfo.countStarts, and offeredStarts adds the refused actions that those stand for.
-	starts, offeredStarts float64
+	// starts sums RequestInfo.countStarts. The offered sums add the refused actions that the admitted ones stand for.
+	starts, offeredStarts, offeredCost float64
 	// actions sums RequestInfo.countActions.
 	actions float64
 }
@@ -31,6 +31,7 @@ type traffic struct {
 func (t *traffic) addTraffic(decay float64, other *traffic) {
 	t.cost, t.calls, t.requests = t.cost*decay+other.cost, t.calls*decay+other.calls, t.requests*decay+other.requests
 	t.starts, t.offeredStarts, t.actions = t.starts*decay+other.starts, t.offeredStarts*decay+other.offeredStarts, t.actions*decay+other.actions
+	t.offeredCost = t.offeredCost*decay + other.offeredCost
 }
 
 // demandMeter measures all the traffic of a server. Rates are per second.
@@ -47,12 +48,14 @@ type demandMeter struct {
 	// excessArrivals is a decaying count of the actions beyond usualArrivalRate.
 	usualArrivalRate, excessArrivals float64
 	actionCost, stageCount           float64
+	// offeredActionCost differs from actionCost if the flows that are shed have other actions than the rest.
+	offeredActionCost float64
 	// admitted and completedCalls decay with rateTimeConstant. throughput is the cost of the completed calls.
 	admitted                                     traffic
 	completedCalls, outstandingCalls, throughput float64
 }
 
-func (d *demandMeter) getDemand() float64 { return d.arrivalRate * d.actionCost }
+func (d *demandMeter) getDemand() float64 { return d.arrivalRate * d.offeredActionCost }
 
 func (d *demandMeter) getStageCount() float64 { return max(d.stageCount, 1) }
 
@@ -61,12 +64,12 @@ func (d *demandMeter) closeWindow(elapsed time.Duration, weight, usualDecay, out
 	window, recentDecay, rateDecay := &d.window, computeDecay(elapsed, flowTimeConstant), computeDecay(elapsed, rateTimeConstant)
 	if d.recent.addTraffic(recentDecay, window); window.starts > 0 {
 		// The cost falls slowly, because the first actions of a burst have not sent their later requests yet.
-		actionCost := d.recent.cost / d.recent.starts
-		d.actionCost = actionCost + max(d.actionCost-actionCost, 0)*recentDecay
+		d.actionCost = followPeak(d.actionCost, d.recent.cost/d.recent.starts, recentDecay)
+		d.offeredActionCost = followPeak(d.offeredActionCost, d.recent.offeredCost/d.recent.offeredStarts, rateDecay)
 	}
 	// The stage count falls slowly for the same reason. It would otherwise raise the targets just as a burst begins.
 	stageCount := min(max(d.recent.requests, 1)/max(d.recent.actions, 1), maxStageCount)
-	d.stageCount = stageCount + max(d.stageCount-stageCount, 0)*computeDecay(elapsed, usualTimeConstant)
+	d.stageCount = followPeak(d.stageCount, stageCount, computeDecay(elapsed, usualTimeConstant))
 	d.admitted.addTraffic(rateDecay, window)
 	d.completedCalls = max(d.completedCalls*rateDecay+window.calls+d.outstandingCalls-outstandingCalls, 0)
 	d.throughput = d.completedCalls / rateTimeConstant.Seconds() * d.admitted.cost / max(d.admitted.calls, 1)
@@ -112,6 +115,11 @@ func (d *demandMeter) isSurging() bool {
 func (d *demandMeter) isBursting() bool {
 	arrivalRate := d.admitted.offeredStarts / rateTimeConstant.Seconds()
 	return d.isSurging() && arrivalRate > significantRatio*min(d.throughput/d.actionCost, 2*d.usualArrivalRate)
+}
+
+// followPeak returns sample, plus decay times the excess of previous over it.
+func followPeak(previous, sample, decay float64) float64 {
+	return sample + max(previous-sample, 0)*decay
 }
 
 // computeDecay returns the factor by which a sum with timeConstant shrinks in elapsed.

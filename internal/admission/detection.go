@@ -56,9 +56,11 @@ func (c *Controller) computeMaxStandingTimeLocked() time.Duration {
 func (c *Controller) isBurstQueueingLocked() bool {
 	exceedsCapacity, isAboveProtected := c.computeStrictnessLocked() == 1, false
 	wasBusy := c.flows.total.usualDemand > minCapacityShare*c.capacity
+	// A few wide requests are as long a queue as many usual ones.
+	requestWeight := min(max(c.flows.total.computeCostGrowth(), 1), maxLimitRatio)
 	for resource := range Downstream {
 		meter := &c.delays[resource]
-		if meter.usual.get() == 0 || !meter.hasLongQueue() {
+		if meter.usual.get() == 0 || meter.computeQueueLength()*requestWeight < minSampleCount {
 			continue
 		}
 		delay, target := meter.recent.get(), c.computeTargetsLocked(resource)
@@ -66,7 +68,8 @@ func (c *Controller) isBurstQueueingLocked() bool {
 			return true
 		}
 		// Callers that wait for each answer never exceed the capacity, so a longer delay counts without that.
-		isAboveProtected = isAboveProtected || delay > target.hold || exceedsCapacity && meter.current.get() > significantRatio*target.protected
+		isAboveProtected = isAboveProtected || delay > min(target.hold, 2*target.protected) ||
+			exceedsCapacity && meter.current.get() > significantRatio*target.protected
 	}
 	if !isAboveProtected {
 		return false

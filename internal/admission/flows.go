@@ -39,6 +39,11 @@ func (m *flowMeter) applyDecay(factors flowDecay) {
 
 func (m *flowMeter) computeArrivalGrowth() float64 { return m.arrivalRate / (m.usualArrivalRate + 1) }
 
+// computeCostGrowth returns the cost of an action over the usual one.
+func (m *flowMeter) computeCostGrowth() float64 {
+	return (m.demand + 1) / (m.arrivalRate + 1) / ((m.usualDemand + 1) / (m.usualArrivalRate + 1))
+}
+
 // predictDemand includes the later requests of a burst's first actions.
 func (m *flowMeter) predictDemand(actionCost float64) float64 {
 	return max(m.demand, m.usualDemand+(m.arrivalRate-significantRatio*m.usualArrivalRate)*actionCost)

@@ -17,6 +17,7 @@ func (c *Controller) RecordResponse(now time.Time, info *RequestInfo, work Work)
 	defer c.mutex.Unlock()
 	c.closeDueWindowLocked(now)
 	c.demand.window.cost += float64(cost)
+	c.demand.window.offeredCost += float64(cost) * offeredCount
 	c.flows.record(info, float64(cost), 0, offeredCount*c.windowWeight)
 }
 

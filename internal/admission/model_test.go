@@ -10,10 +10,11 @@ import (
 )
 
 // The model is one FIFO server in virtual time. It serves modelCapacity actions a second, each of
-// modelStageCount sequential requests. Its gateways learn the report from their own responses.
+// modelStageCount sequential requests of modelCallCount calls, unless its source differs. Its gateways learn the report from their own responses.
 const (
 	modelCapacity   = 1000
 	modelStageCount = 6
+	modelCallCount  = 50
 	modelTimeout    = 2 * time.Second
 	modelRoundTrip  = 500 * time.Microsecond
 )
@@ -29,7 +30,11 @@ type source struct {
 	// The arrivals between pauseStart and pauseEnd all come at pauseEnd.
 	pauseStart, pauseEnd time.Duration
 	// claimsInProgress marks first requests as in progress too.
-	claimsInProgress bool
+	claimsInProgress      bool
+	stageCount, callCount int
+	timeout               time.Duration
+	// maxOutstandingCount, unless 0, makes it a closed loop, which omits further arrivals.
+	maxOutstandingCount, outstandingCount int
 
 	actions []*modelAction
 }
@@ -37,8 +42,14 @@ type source struct {
 func newSource(tenant string, load float64, startSeconds, endSeconds int) *source {
 	return &source{
 		load: load, start: time.Duration(startSeconds) * time.Second, end: time.Duration(endSeconds) * time.Second,
+		stageCount: modelStageCount, callCount: modelCallCount, timeout: modelTimeout,
 		drawFlow: func(random *rand.Rand) Flow { return Flow{Tenant: HashTenant(tenant), Partition: random.Uint64()} },
 	}
+}
+
+// getActionCost returns the cost of an action, relative to those that define modelCapacity.
+func (s *source) getActionCost() float64 {
+	return float64(s.stageCount*s.callCount) / (modelStageCount * modelCallCount)
 }
 
 // editFlow makes edit change the flow of every action.
@@ -53,11 +64,12 @@ func (s *source) editFlow(edit func(*Flow, *rand.Rand)) *source {
 }
 
 type modelAction struct {
-	info               RequestInfo
-	level              float32
-	arrival, latency   time.Duration
-	stageIndex         int
-	isServed, isBroken bool
+	source                     *source
+	info                       RequestInfo
+	level                      float32
+	arrival, latency           time.Duration
+	stageIndex                 int
+	isServed, isBroken, isLate bool
 }
 
 type event struct {
@@ -113,7 +125,7 @@ func (m *model) run(sources ...*source) {
 }
 
 func (m *model) scheduleArrival(s *source, after time.Duration) {
-	at := after + time.Duration(m.random.ExpFloat64()/(s.load*modelCapacity)*float64(time.Second))
+	at := after + time.Duration(m.random.ExpFloat64()*s.getActionCost()/(s.load*modelCapacity)*float64(time.Second))
 	if at >= s.end {
 		return
 	}
@@ -122,34 +134,44 @@ func (m *model) scheduleArrival(s *source, after time.Duration) {
 		startAt = s.pauseEnd
 	}
 	m.schedule(startAt, func() {
-		action := &modelAction{info: RequestInfo{Flow: s.drawFlow(m.random), ActionID: m.random.Uint64(), InProgress: s.claimsInProgress}, arrival: at}
-		s.actions = append(s.actions, action)
-		m.sendStage(action)
+		if s.maxOutstandingCount == 0 || s.outstandingCount < s.maxOutstandingCount {
+			info := RequestInfo{Flow: s.drawFlow(m.random), ActionID: m.random.Uint64(), InProgress: s.claimsInProgress}
+			action := &modelAction{source: s, info: info, arrival: at}
+			s.actions = append(s.actions, action)
+			s.outstandingCount++
+			m.sendStage(action)
+		}
 		m.scheduleArrival(s, at)
 	})
 }
 
 func (m *model) sendStage(action *modelAction) {
+	s := action.source
 	now, gateway, sentAt := modelEpoch.Add(m.now), m.random.IntN(len(m.reports)), m.now
-	shedding, timeout := m.reports[gateway].Lookup(now, &action.info.Flow), action.arrival+modelTimeout-m.now
+	shedding, timeout := m.reports[gateway].Lookup(now, &action.info.Flow), action.arrival+s.timeout-m.now
 	if timeout < 0 || shedding.Refuses(now, &action.info) {
 		action.isBroken = action.stageIndex > 0
+		action.isLate = timeout < 0
+		s.outstandingCount--
 		return
 	}
 	if action.stageIndex == 0 {
 		action.level = shedding.Level
 	}
-	m.controller.RecordWork(now, &action.info, Work{Calls: 50, Timeout: timeout, Level: action.level})
-	m.idleAt = max(m.idleAt, m.now) + time.Duration(m.random.ExpFloat64()*m.costFactor*float64(time.Second/modelCapacity/modelStageCount))
+	m.controller.RecordWork(now, &action.info, Work{Calls: s.callCount, Timeout: timeout, Level: action.level})
+	m.idleAt = max(m.idleAt, m.now) + time.Duration(m.random.ExpFloat64()*m.costFactor*s.getActionCost()*float64(time.Second/modelCapacity)/float64(s.stageCount))
 	m.schedule(m.idleAt+modelRoundTrip+m.extraDelay(), func() {
 		m.controller.ObserveDelay(modelEpoch.Add(m.now), Reads, m.now-sentAt)
 		m.reports[gateway] = m.controller.GetReport()
-		if action.stageIndex++; action.stageIndex < modelStageCount {
+		if action.stageIndex++; action.stageIndex < s.stageCount {
 			action.info.InProgress = true
 			m.startNextStage(action)
-		} else if action.latency = m.now - action.arrival; action.latency <= modelTimeout {
-			action.isServed = true
+			return
 		}
+		s.outstandingCount--
+		action.latency = m.now - action.arrival
+		action.isLate = action.latency > s.timeout
+		action.isServed = !action.isLate
 	})
 }
 
@@ -164,13 +186,13 @@ func (m *model) startNextStage(action *modelAction) {
 // outcome describes the actions that arrived in a period.
 type outcome struct {
 	// goodput is a multiple of modelCapacity. p99Ms is that of the served actions.
-	goodput, successRatio, p99Ms float64
-	brokenCount                  int
+	goodput, successRatio, timeoutRatio, p99Ms float64
+	brokenCount                                int
 }
 
 func summarize(startSeconds, endSeconds float64, sources ...*source) (result outcome) {
 	var latencies []time.Duration
-	offeredCount := 0
+	offeredCount, lateCount := 0, 0
 	for _, current := range sources {
 		for _, action := range current.actions {
 			if at := action.arrival.Seconds(); at < startSeconds || at >= endSeconds {
@@ -178,12 +200,16 @@ func summarize(startSeconds, endSeconds float64, sources ...*source) (result out
 			}
 			if offeredCount++; action.isServed {
 				latencies = append(latencies, action.latency)
+				result.goodput += current.getActionCost() / (endSeconds - startSeconds) / modelCapacity
 			} else if action.isBroken {
 				result.brokenCount++
 			}
+			if action.isLate {
+				lateCount++
+			}
 		}
 	}
-	result.goodput = float64(len(latencies)) / (endSeconds - startSeconds) / modelCapacity
+	result.timeoutRatio = float64(lateCount) / float64(offeredCount)
 	result.successRatio, result.p99Ms = float64(len(latencies))/float64(offeredCount), math.Inf(1)
 	if slices.Sort(latencies); len(latencies) > 0 {
 		result.p99Ms = latencies[len(latencies)*99/100].Seconds() * 1000

@@ -12,6 +12,8 @@ const (
 	maxLimitRatio = 4
 	// significantRatio is how much a delay, a rate or a demand must exceed another to be more than noise.
 	significantRatio = 1.5
+	// sparedToleranceShare of the tolerance adds about as much of the usual tail latency.
+	sparedToleranceShare = 0.5
 )
 
 // targets are the delays, in seconds, that one resource is compared with, from the strictest on.
@@ -73,8 +75,7 @@ func (c *Controller) computeTargetsLocked(resource Resource) targets {
 	}
 	hold := max(usual+max(holdTolerance, stageLimit/significantRatio), excused)
 	protected := max(usual+max(tolerance, minTolerance), excused)
-	// Half of the tolerance adds about half of the usual tail latency.
-	spared := max(usual+max(tolerance, minTolerance/waitCount)/2, excused)
+	spared := max(usual+max(tolerance, minTolerance/waitCount)*sparedToleranceShare, excused)
 	if usual == 0 {
 		spared, protected = hold, hold
 	}
