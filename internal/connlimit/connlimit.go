@@ -75,7 +75,7 @@ func (l *Limiter) Admit(conn net.Conn) bool {
 		} else {
 			l.removeLocked(oldest.conn)
 			l.mutex.Unlock()
-			closeSocket(oldest.conn)
+			CloseSocket(oldest.conn)
 		}
 		l.mutex.Lock()
 	}
@@ -95,12 +95,16 @@ func findDelayEnd(conn net.Conn) time.Time {
 	}
 }
 
-// closeSocket bypasses TLS, whose Close can wait for the peer.
-func closeSocket(conn net.Conn) {
-	for wrapper, ok := conn.(interface{ NetConn() net.Conn }); ok; wrapper, ok = conn.(interface{ NetConn() net.Conn }) {
-		conn = wrapper.NetConn()
+// CloseSocket bypasses TLS, whose Close can wait for the peer.
+func CloseSocket(conn net.Conn) {
+	switch wrapper := conn.(type) {
+	case interface{ CloseSocket() }:
+		wrapper.CloseSocket()
+	case interface{ NetConn() net.Conn }:
+		CloseSocket(wrapper.NetConn())
+	default:
+		_ = conn.Close()
 	}
-	_ = conn.Close()
 }
 
 // Protect exempts conn from eviction. It returns false if conn has been evicted, or if that would leave

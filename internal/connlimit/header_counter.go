@@ -45,6 +45,9 @@ func (c *HeaderCounter) ReadInput(source io.Reader, buffer []byte) (int, error) 
 // IsExceeded reports whether a request that has not reached its handler has too many headers.
 func (c *HeaderCounter) IsExceeded() bool { return c.lineCount > 1+MaxHeaderCount }
 
+// GetSizeBytes returns what has been read of a request that has not reached its handler.
+func (c *HeaderCounter) GetSizeBytes() int { return c.sizeBytes }
+
 // EstimateMemoryBytes returns what net/http holds of a request that has not reached its handler.
 func (c *HeaderCounter) EstimateMemoryBytes() int {
 	return c.sizeBytes + c.lineCount*headerOverheadBytes

@@ -15,7 +15,7 @@ func LimitHTTP(server *http.Server, maxCount int) {
 	// The accept loop calls ConnContext.
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		if !limiter.Admit(conn) {
-			closeSocket(conn)
+			CloseSocket(conn)
 		}
 		return context.WithValue(ctx, connKey{}, conn)
 	}

@@ -15,9 +15,9 @@ func (e *exchange) applyActionHeader(value string) *problem {
 // announceAction sets the Kvgate-Action of the response if load says that the request has started its action.
 func (e *exchange) announceAction(load *wire.Load) {
 	if e.hasActionID && !e.call.ActionInProgress && load.GetActionOrigin() != 0 {
-		e.writer.Header()[headerAction] = []string{wire.EncodeAction(&wire.Request{
+		e.addField(headerAction, wire.EncodeAction(&wire.Request{
 			ActionId: e.call.ActionId, Priority: e.call.Priority, ActionInProgress: true,
 			ActionOrigin: load.ActionOrigin, ActionPartition: e.call.FindDominantPartition(), ShedLevel: load.AdmissionLevel,
-		})}
+		}))
 	}
 }

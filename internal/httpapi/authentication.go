@@ -20,7 +20,7 @@ func (e *exchange) authenticate() *problem {
 	if e.server.options.AuthenticateToken == nil {
 		if checkAnonymous := e.server.options.CheckAnonymous; checkAnonymous != nil {
 			if failure := checkAnonymous(e.request); failure != nil {
-				e.writer.Header()["Connection"] = connectionClose
+				e.isLast = true
 				return newResultProblem(failure, nil)
 			}
 		}
@@ -28,7 +28,7 @@ func (e *exchange) authenticate() *problem {
 		return problem
 	}
 	e.isAuthenticated = true
-	connlimit.MarkAuthenticated(e.connection.stream.Conn)
+	connlimit.MarkAuthenticated(e.connection.stream)
 	return nil
 }
 
@@ -43,8 +43,8 @@ func (e *exchange) checkToken() *problem {
 		return nil
 	}
 	// A caller without a credential must not keep one of the limited connections.
-	e.writer.Header()["Connection"] = connectionClose
-	e.writer.Header().Set("WWW-Authenticate", bearerScheme)
+	e.isLast = true
+	e.addField("WWW-Authenticate", bearerScheme)
 	return newResultProblem(failure, nil)
 }
 

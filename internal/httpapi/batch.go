@@ -51,7 +51,7 @@ func (e *exchange) readBatch() *problem {
 	if problem := e.screenRequest(min(max(int(e.request.ContentLength/typicalOperationBytes), 1), wire.MaxBatchOperations)); problem != nil {
 		return problem
 	}
-	body := &chargingReader{source: e.request.Body, upload: &e.upload, limitBytes: maxBatchBodyBytes, claimedBytes: int(e.request.ContentLength)}
+	body := &chargingReader{source: e.openBody(), upload: &e.upload, limitBytes: maxBatchBodyBytes, claimedBytes: int(e.request.ContentLength)}
 	if e.request.ContentLength > unchargedBytes {
 		// The JSON decoder asks for about 4 KiB at a time, which would be a system call each.
 		body.source = bufio.NewReaderSize(body.source, int(min(e.request.ContentLength, bodyBufferBytes)))

@@ -15,8 +15,8 @@ const (
 	discardTimeout  = 2 * time.Second
 	maxDiscardBytes = 256 << 20
 
-	// maxImplicitDiscardBytes is the longest unread body after which net/http keeps the connection.
-	maxImplicitDiscardBytes = 256<<10 - 1
+	// maxSkippedBytes is the longest unread body after which the connection stays open.
+	maxSkippedBytes = 256 << 10
 	// Decoding and executing a batch of short operations takes several times its size. A batch of long
 	// values needs at most a buffer for one of them.
 	overheadBytesPerBodyByte = 6
@@ -49,6 +49,7 @@ func (e *exchange) readValue() ([]byte, *problem) {
 		maxBytes, initialBytes = wire.MaxValueBytes+1, firstChunkBytes
 	}
 	var value []byte
+	body := e.openBody()
 	for len(value) < maxBytes {
 		if len(value) == cap(value) {
 			capacity := min(max(4*cap(value), initialBytes), maxBytes)
@@ -60,7 +61,7 @@ func (e *exchange) readValue() ([]byte, *problem) {
 			}
 			value = append(make([]byte, 0, capacity), value...)
 		}
-		readBytes, err := e.request.Body.Read(value[len(value):cap(value)])
+		readBytes, err := body.Read(value[len(value):cap(value)])
 		value = value[:len(value)+readBytes]
 		// A body that ends early gives io.ErrUnexpectedEOF.
 		if errors.Is(err, io.EOF) {
@@ -138,14 +139,4 @@ func newReadProblem(err error) *problem {
 		return newProblem(http.StatusRequestTimeout, "request_timeout", "the request body did not arrive in time")
 	}
 	return newInvalidArgument("body is incomplete or malformed: %v", err)
-}
-
-// discardBody sends the response that has been written and then consumes the rest of the request.
-// Closing a socket with unread data resets it, and a client that sends its whole body before it
-// reads would get a connection error instead of the response.
-func (e *exchange) discardBody() {
-	controller := http.NewResponseController(e.writer)
-	if controller.Flush() == nil && controller.SetReadDeadline(time.Now().Add(discardTimeout)) == nil {
-		_, _ = io.CopyN(io.Discard, e.request.Body, maxDiscardBytes) // The connection closes in any case.
-	}
 }

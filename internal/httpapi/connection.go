@@ -1,13 +1,14 @@
 package httpapi
 
 import (
+	"bufio"
 	"cmp"
-	"context"
 	"math/rand/v2"
 	"net"
-	"net/http"
+	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/quota"
 )
 
@@ -19,11 +20,26 @@ const (
 	rebalanceRequestCount = 16
 )
 
-// connection is the state behind a connection's caps. HTTP/1 serves its requests one at a time.
+// The values of connection.state.
+const (
+	stateNew = iota
+	stateActive
+	stateIdle
+	stateClosed
+)
+
+// connection is an accepted connection. HTTP/1 serves its requests one at a time.
 type connection struct {
+	// Conn is the socket, and stream carries the plaintext.
 	net.Conn
-	// stream is what net/http reads and writes.
-	stream                  *rejectingConn
+	stream  net.Conn
+	reader  *bufio.Reader
+	readErr error
+	state   atomic.Int32
+	headers connlimit.HeaderCounter
+	// headerCharge covers the headers of a later request until they are complete. It has no pool during the first,
+	// whose sender may have no credential.
+	headerCharge            quota.Charge
 	openedAt, lastRequestAt time.Time
 	requestCount            int
 	// writtenAt is the end of the latest write or wait for a turn. A request that arrived before then has waited for its own
@@ -33,44 +49,32 @@ type connection struct {
 	capFraction float64
 	// protectedTenant is the tenant within whose share the connection is exempt from eviction, or nil.
 	protectedTenant *quota.Tenant
-	hasBeenServed   bool
 }
 
-// getReceivedAt returns when the data read last arrived, if the connection can tell, or writtenAt if that is
-// later. A process that waits for a CPU sees its queue only through that time.
-func (c *connection) getReceivedAt() time.Time {
+// getArrivalTime returns when the data read last arrived, if the connection can tell. A process that waits for a CPU sees
+// its queue only through that time.
+func (c *connection) getArrivalTime() time.Time {
 	if conn, ok := c.Conn.(interface{ ReceivedAt() time.Time }); ok {
-		if receivedAt := conn.ReceivedAt(); receivedAt.After(c.writtenAt) {
-			return receivedAt
-		}
-		return c.writtenAt
+		return conn.ReceivedAt()
 	}
 	return time.Now()
 }
 
-type connectionKey struct{}
+// getReceivedAt returns the arrival time, or writtenAt if that is later.
+func (c *connection) getReceivedAt() time.Time {
+	if arrivedAt := c.getArrivalTime(); arrivedAt.After(c.writtenAt) {
+		return arrivedAt
+	}
+	return c.writtenAt
+}
 
 // securedConn is a connection with TLS.
 type securedConn interface{ NetConn() net.Conn }
 
-func (s *Server) attachConnection(ctx context.Context, conn net.Conn) context.Context {
-	stream := conn.(*rejectingConn)
-	conn = stream.Conn
-	// Timestamps belong to the socket, and closing the socket never waits for the peer.
-	if secured, ok := conn.(securedConn); ok {
-		conn = secured.NetConn()
-	}
-	now := time.Now()
-	stream.connection = &connection{
-		Conn: conn, stream: stream, openedAt: now, lastRequestAt: now, writtenAt: *s.acceptResumedAt.Load(), capFraction: 1 - rand.Float64()/2,
-	}
-	return context.WithValue(ctx, connectionKey{}, stream.connection)
-}
-
 // protectWithinShare exempts the connection from eviction, unless the request's tenant has its share of the slots.
 func (e *exchange) protectWithinShare() {
 	if c := e.connection; c.protectedTenant != e.tenant {
-		if c.protectedTenant = nil; e.server.limiter.ProtectWithinShare(c.stream.Conn, e.tenant) {
+		if c.protectedTenant = nil; e.server.limiter.ProtectWithinShare(c.stream, e.tenant) {
 			c.protectedTenant = e.tenant
 		}
 	}
@@ -80,26 +84,12 @@ func (e *exchange) protectWithinShare() {
 // a connection may be evicted only while it waits for the client. The reserve keeps it from taking the slots that other tenants need.
 func (e *exchange) protectConnection() bool {
 	c, s := e.connection, e.server
-	return c.protectedTenant != nil || s.limiter.Protect(c.stream.Conn, s.options.MaxConnections/reservedConnectionDivisor)
+	return c.protectedTenant != nil || s.limiter.Protect(c.stream, s.options.MaxConnections/reservedConnectionDivisor)
 }
 
 func (e *exchange) unprotectConnection() {
 	if e.connection.protectedTenant == nil {
-		e.server.limiter.Unprotect(e.connection.stream.Conn)
-	}
-}
-
-func (s *Server) trackConnection(conn net.Conn, state http.ConnState) {
-	switch state {
-	case http.StateNew:
-		s.connectionCount.Add(1)
-	case http.StateIdle:
-		conn.(*rejectingConn).hasHandler.Store(false)
-		conn.(*rejectingConn).headers.Reset()
-	case http.StateClosed:
-		s.connectionCount.Add(-1)
-		conn.(*rejectingConn).headerCharge.Release()
-		s.limiter.Release(conn.(*rejectingConn).Conn)
+		e.server.limiter.Unprotect(e.connection.stream)
 	}
 }
 
@@ -116,15 +106,15 @@ func (s *Server) shouldRetire(c *connection, now time.Time) bool {
 		ratio = fleet.ConcurrencyRatio(now)
 	}
 	switch {
-	case s.isAcceptDelayed(now) && s.limiter.HasSmallTenant(c.stream.Conn):
-		// Its next connection would wait behind another tenant's.
+	case s.connectionCount.Load() > int64(s.options.MaxConnections*3/4) && !s.limiter.HasSmallTenant(c.stream):
+		// Idle connections leave about a quarter, so none has to be closed under its client.
+		return true
+	case s.accepts.IsDelaying(now):
+		// Its next connection would wait, and add to the others' wait.
 		return false
 	case maxAge > 0 && float64(now.Sub(c.openedAt)) >= c.capFraction*float64(maxAge):
 		return true
 	case maxRequests > 0 && float64(c.requestCount) >= c.capFraction*float64(maxRequests):
-		return true
-	case s.connectionCount.Load() > int64(s.options.MaxConnections*3/4) && !s.limiter.HasSmallTenant(c.stream.Conn):
-		// Idle connections leave about a quarter, so none has to be closed under its client.
 		return true
 	case ratio > rebalanceThreshold && !s.options.DisableRebalancing:
 		// The remaining lifetime is random rather than a lower cap, which every old connection would

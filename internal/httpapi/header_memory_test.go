@@ -37,7 +37,7 @@ func TestIncompleteHeadersAreChargedToTheirTenant(t *testing.T) {
 
 func measureLiveHeap() int64 {
 	var stats runtime.MemStats
-	// The sync.Pools of net/http keep the buffers of closed connections through one collection.
+	// The sync.Pools keep the buffers of closed connections through one collection.
 	runtime.GC()
 	runtime.GC()
 	runtime.ReadMemStats(&stats)

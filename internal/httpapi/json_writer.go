@@ -23,8 +23,6 @@ type jsonWriter struct {
 	exchange    *exchange
 	buffer      []byte
 	isStreaming bool
-	// isBroken means that the client is gone.
-	isBroken bool
 }
 
 var jsonWriterPool = sync.Pool{New: func() any { return &jsonWriter{} }}
@@ -44,6 +42,7 @@ func (e *exchange) writeJSON(heldBytes int, mayRefuse bool, writeBody func(*json
 	writeBody(w)
 	if w.writeText("\n"); w.isStreaming {
 		w.flush()
+		e.writeChunk(nil)
 	} else {
 		e.writeResponse(http.StatusOK, contentTypeJSON, w.buffer)
 	}
@@ -55,10 +54,10 @@ func (e *exchange) writeJSON(heldBytes int, mayRefuse bool, writeBody func(*json
 func (w *jsonWriter) flush() {
 	if !w.isStreaming {
 		w.isStreaming = true
-		w.exchange.writeHeader(http.StatusOK, contentTypeJSON, len(w.buffer))
+		w.exchange.sendBytes(w.exchange.startResponse(nil, http.StatusOK, contentTypeJSON, unknownLength))
 	}
-	_, err := w.exchange.writer.Write(w.buffer)
-	w.buffer, w.isBroken = w.buffer[:0], err != nil
+	w.exchange.writeChunk(w.buffer)
+	w.buffer = w.buffer[:0]
 }
 
 func (w *jsonWriter) flushIfFull() {
@@ -92,7 +91,7 @@ func (w *jsonWriter) writeExpiry(expiresAtMs uint64) {
 
 func (w *jsonWriter) writeBase64(prefix string, value []byte) {
 	w.buffer = append(append(w.buffer, prefix...), '"')
-	for len(value) > 0 && !w.isBroken {
+	for len(value) > 0 && !w.exchange.isBroken {
 		chunkBytes := min(len(value), base64ChunkBytes)
 		start, encodedBytes := len(w.buffer), base64.StdEncoding.EncodedLen(chunkBytes)
 		w.buffer = slices.Grow(w.buffer, encodedBytes)[:start+encodedBytes]
@@ -105,7 +104,7 @@ func (w *jsonWriter) writeBase64(prefix string, value []byte) {
 
 func (w *jsonWriter) writeArray(length int, writeElement func(index int)) {
 	w.writeText("[")
-	for index := 0; index < length && !w.isBroken; index++ {
+	for index := 0; index < length && !w.exchange.isBroken; index++ {
 		if index > 0 {
 			w.writeText(",")
 		}

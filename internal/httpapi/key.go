@@ -34,7 +34,7 @@ func (e *exchange) serveGet() *problem {
 	// Both quotes are part of the search, so it matches whole tags, weak or strong, in a list.
 	if cached := e.headers.ifNoneMatch; cached == "*" || cached != "" && strings.Contains(cached, formatEntityTag(result.Version)) {
 		e.setKeyHeaders(result)
-		e.writer.WriteHeader(http.StatusNotModified)
+		e.writeResponse(http.StatusNotModified, "", nil)
 		return nil
 	}
 	if !e.download.tryAdd(len(result.Value)) {
@@ -154,7 +154,7 @@ func (e *exchange) completeWrite() *problem {
 	if e.operation.Type == wire.OpIncrement {
 		e.writeResponse(http.StatusOK, contentTypeText, result.Value)
 	} else {
-		e.writeResponse(http.StatusOK, nil, nil)
+		e.writeResponse(http.StatusOK, "", nil)
 	}
 	return nil
 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
-	"sync"
+	"net/http"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -16,64 +18,116 @@ import (
 // refusalTimeout bounds the wait for a refused connection's request, and then for its close.
 const refusalTimeout = 250 * time.Millisecond
 
-// limitedListener answers the connections beyond Options.MaxConnections with 429 itself, which
-// takes a fraction of the memory that net/http would.
-type limitedListener struct {
-	net.Listener
-	server   *Server
-	response []byte
-	// refusalSlots is a semaphore. While it is full, connections wait in the kernel's accept queue.
-	refusalSlots chan struct{}
-	refusals     sync.WaitGroup
-	ctx          context.Context
-	cancel       context.CancelFunc
-}
-
-func newLimitedListener(listener net.Listener, server *Server) *limitedListener {
-	message := fmt.Sprintf("the gateway has reached its limit of %d HTTP connections", server.options.MaxConnections)
-	problem := newResultProblem(wire.NewRefusal(wire.CodeOverloaded, quota.RetryAfter, message), nil)
-	l := &limitedListener{Listener: listener, server: server, response: formatLastResponse(problem), refusalSlots: make(chan struct{}, fdlimit.HTTPRefusals.GetCount())}
-	l.ctx, l.cancel = context.WithCancel(context.Background())
-	return l
-}
-
-func (l *limitedListener) Accept() (net.Conn, error) {
+// Serve accepts connections until Shutdown or Close, and then returns http.ErrServerClosed. It closes listener.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	defer context.AfterFunc(s.draining, func() { _ = listener.Close() })()
+	message := fmt.Sprintf("the gateway has reached its limit of %d HTTP connections", s.options.MaxConnections)
+	refusal := newResultProblem(wire.NewRefusal(wire.CodeOverloaded, quota.RetryAfter, message), nil)
+	// While this semaphore is full, connections wait in the kernel's accept queue.
+	refusalSlots := make(chan struct{}, fdlimit.HTTPRefusals.GetCount())
 	for {
-		conn, err := l.Listener.Accept()
+		stream, err := listener.Accept()
+		if err != nil && s.draining.Err() != nil {
+			return http.ErrServerClosed
+		}
 		if err != nil {
-			return nil, err
+			return err
 		}
-		stream := &rejectingConn{Conn: conn}
-		l.server.waitToAccept(stream)
-		if l.server.limiter.Admit(conn) {
-			return stream, nil
+		c := newConnection(stream)
+		s.waitToAccept(c)
+		isAdmitted := s.limiter.Admit(stream)
+		s.addConnection(c)
+		if isAdmitted {
+			go s.serveConnection(c)
+			continue
 		}
-		l.refusalSlots <- struct{}{}
-		l.refusals.Go(func() {
-			l.refuseConnection(conn)
-			<-l.refusalSlots
-		})
+		refusalSlots <- struct{}{}
+		go func() {
+			c.refuse(refusal)
+			s.removeConnection(c)
+			<-refusalSlots
+		}()
 	}
 }
 
-// refuseConnection reads before it writes, because clients treat an unsolicited response as a broken
+func newConnection(stream net.Conn) *connection {
+	now := time.Now()
+	c := &connection{Conn: stream, stream: stream, openedAt: now, lastRequestAt: now, capFraction: 1 - rand.Float64()/2}
+	// Timestamps belong to the socket, and closing the socket never waits for the peer.
+	if secured, ok := stream.(securedConn); ok {
+		c.Conn = secured.NetConn()
+	}
+	return c
+}
+
+// refuse reads before it writes, because clients treat an unsolicited response as a broken
 // connection. It reads afterwards too, because closing a socket with unread data resets it.
-func (l *limitedListener) refuseConnection(conn net.Conn) {
-	defer conn.Close()
-	defer context.AfterFunc(l.ctx, func() { _ = conn.Close() })()
+func (c *connection) refuse(refusal *problem) {
 	// Any error means that the client is gone or silent, and the connection closes in either case.
-	_ = conn.SetDeadline(time.Now().Add(refusalTimeout))
-	if _, err := conn.Read(make([]byte, 1)); err == nil {
-		_ = conn.SetDeadline(time.Now().Add(refusalTimeout))
-		_, _ = conn.Write(l.response)
-		_, _ = io.Copy(io.Discard, conn)
+	_ = c.SetDeadline(time.Now().Add(refusalTimeout))
+	if _, err := c.stream.Read(make([]byte, 1)); err == nil {
+		_ = c.SetDeadline(time.Now().Add(refusalTimeout))
+		_, _ = c.stream.Write(formatLastResponse(refusal))
+		_, _ = io.Copy(io.Discard, c.stream)
 	}
 }
 
-func (l *limitedListener) Close() error {
-	l.cancel()
-	return l.Listener.Close()
+func (s *Server) addConnection(c *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.connections[c] = struct{}{}
+	s.connectionCount.Add(1)
+	if s.draining.Err() != nil {
+		_ = c.Close()
+	}
 }
 
-// waitForRefusals must follow the last Accept.
-func (l *limitedListener) waitForRefusals() { l.refusals.Wait() }
+func (s *Server) removeConnection(c *connection) {
+	_ = c.stream.Close() // An error means that the connection is already closed.
+	s.limiter.Release(c.stream)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, c)
+	s.connectionCount.Add(-1)
+	select {
+	case s.removed <- struct{}{}:
+	default:
+	}
+}
+
+// Shutdown stops accepting connections and waits for the requests in progress.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.closeConnections(func(c *connection) bool {
+		if c.state.Load() == stateNew {
+			// Its first request is probably on its way.
+			_ = c.SetReadDeadline(time.Now().Add(discardTimeout))
+		}
+		return c.state.CompareAndSwap(stateIdle, stateClosed)
+	})
+	for s.connectionCount.Load() > 0 {
+		select {
+		case <-s.removed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// Close drops every connection.
+func (s *Server) Close() error {
+	s.closeConnections(func(*connection) bool { return true })
+	return nil
+}
+
+func (s *Server) closeConnections(shouldClose func(*connection) bool) {
+	s.startDrain()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for c := range s.connections {
+		if shouldClose(c) {
+			connlimit.CloseSocket(c.stream)
+		}
+	}
+}

@@ -13,6 +13,6 @@ var description []byte
 var descriptionResource = resource{get: &endpoint{serve: (*exchange).serveDescription, acceptsRequestID: true}, allow: "GET, HEAD"}
 
 func (e *exchange) serveDescription() *problem {
-	e.writeResponse(http.StatusOK, []string{"application/yaml"}, description)
+	e.writeResponse(http.StatusOK, "application/yaml", description)
 	return nil
 }

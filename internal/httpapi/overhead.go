@@ -7,34 +7,33 @@ import (
 
 	"github.com/kiwave/kvgate/internal/monotonic"
 	"github.com/kiwave/kvgate/internal/quota"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // Shedding controls the requests that are served. It cannot control the overhead of a client that ignores it: its
-// connections and its refusals. That work takes turns in a fair queue. HTTP/1 carries one request at a time,
+// connections and its refusals. That work takes turns in fair queues. HTTP/1 carries one request at a time,
 // so a response that waits also keeps the server from reading its connection.
 
-// The costs are in microseconds of CPU time. journal/fair-queue.md has their measurement and the tuning.
+// The costs are in microseconds of CPU time. journal/http-overhead.md has their measurement and the tuning.
 const (
-	refusalCost    = 40
-	connectionCost = 50
-	handshakeCost  = 500
-	// abandonedCost is what a connection costs besides its opening if its client times out.
-	abandonedCost = 150
+	refusalCost    = 30
+	connectionCost = 60
 	// These apply to a request that is refused only after it has been admitted, or after its body has been decoded.
 	executionCost = 120
 	byteCost      = 0.004
-	// A served request pays for servedCredit of its tenant's overhead, which shedding thereby controls too. So a
-	// burst of up to ten times the capacity is refused at once, however busy the CPU is.
-	servedCredit = 10 * refusalCost
-	// windowCost of overhead passes in the time that one request waits for the CPU, so a request finds about that much ahead of it.
-	windowCost = 50
-	burstCost  = 16_000
+	// A served request pays for creditRatio refusals of its tenant, and a served connection for as many others. Shedding
+	// thereby controls those too, so a burst of up to ten times the capacity is refused at once, however busy the CPU is.
+	creditRatio = 10
+	// These costs pass in the time that one request waits for the CPU. A refusal that waits delays only its own tenant. A
+	// connection has no tenant until it is accepted, so it waits only when accepting would harm the others more.
+	refusalWindow = 50
+	acceptWindow  = 200
 	// maxDelaySample sets the lowest rate, which is that of a server that is busy for other reasons.
 	maxDelaySample   = 8 * time.Millisecond
 	delaySampleCount = 16
 )
 
-// unknownTenant is charged for each new connection, and refunded once that has been served.
+// unknownTenant is charged for each new connection.
 type unknownTenant struct{}
 
 // delayMeter is a moving average of the requests' wait for the CPU. It fades without samples, because connections
@@ -52,35 +51,45 @@ func (m *delayMeter) getMean(now time.Time) time.Duration {
 	return time.Duration(float64(m.meanNanos.Load()) * math.Exp(-float64(ageNanos)/float64(quota.RetryAfter)))
 }
 
-// computeOverheadRate also uses the delay of the gateway's other requests. A request on a connection that has
+// getCPUDelay also uses the delay of the gateway's other requests. A request on a connection that has
 // waited to be accepted shows too short a delay.
-func (s *Server) computeOverheadRate(now time.Time) float64 {
+func (s *Server) getCPUDelay(now time.Time) time.Duration {
 	delay := s.cpuDelay.getMean(now)
 	if fleet := s.options.Fleet; fleet != nil {
 		delay = max(delay, min(fleet.GetQueueDelay(now), maxDelaySample))
 	}
-	return windowCost / max(delay, time.Microsecond).Seconds()
+	return delay
 }
 
-// waitToAccept precedes the first read of stream. Later connections wait in the kernel meanwhile.
-func (s *Server) waitToAccept(stream *rejectingConn) {
-	work := quota.Work{Tenant: unknownTenant{}, Cost: stream.getOpeningCost(), MaxWait: quota.MaxAcceptedWait}
-	if _, hasWaited := s.overhead.Wait(s.draining, work); hasWaited {
-		s.acceptResumedAt.Store(new(time.Now()))
+// waitToAccept precedes the first read of c. Later connections wait in the kernel meanwhile.
+func (s *Server) waitToAccept(c *connection) {
+	work := quota.Work{Tenant: unknownTenant{}, Cost: connectionCost, MaxWait: quota.MaxAcceptedWait}
+	if _, hasWaited := s.accepts.Wait(s.draining, work); hasWaited {
+		s.acceptResumedAt = time.Now()
 	}
+	c.writtenAt = s.acceptResumedAt
 }
 
-// isAcceptDelayed reports whether a client that reconnected now would probably wait to be accepted.
-func (s *Server) isAcceptDelayed(now time.Time) bool {
-	return now.Sub(*s.acceptResumedAt.Load()) < quota.MaxAcceptedWait
-}
+// GetHandshakeScheduler returns the scheduler in which the TLS handshakes of the server's listener must take turns. It may be nil.
+func (s *Server) GetHandshakeScheduler() *quota.Scheduler { return s.accepts }
 
-func (c *rejectingConn) getOpeningCost() float64 {
-	if _, isSecure := c.Conn.(securedConn); isSecure {
-		return connectionCost + handshakeCost
+// deductAcceptDelay shortens the request's timeout by its wait to be accepted, because the client's timeout has included that.
+func (e *exchange) deductAcceptDelay() *problem {
+	c := e.connection
+	if c.requestCount > 1 {
+		return nil
 	}
-	return connectionCost
+	delay := max(c.writtenAt.Sub(c.getArrivalTime()), 0)
+	if delay >= e.call.Timeout() {
+		return newResultProblem(acceptDelayRefusal, nil)
+	}
+	if delay > 0 {
+		e.call.SetTimeout(e.call.Timeout() - delay)
+	}
+	return nil
 }
+
+var acceptDelayRefusal = wire.NewRefusal(wire.CodeOverloaded, quota.RetryAfter, "the timeout ended before the connection was accepted")
 
 // waitToRefuse precedes a response that serves nothing. If the port has no room for another waiting connection, it
 // ends the connection instead, so that the client waits to be accepted.
@@ -90,7 +99,7 @@ func (e *exchange) waitToRefuse() {
 		return // The connection ends, and must stay evictable until then.
 	}
 	if !e.protectConnection() {
-		e.writer.Header()["Connection"] = connectionClose
+		e.isLast = true
 		return
 	}
 	defer e.unprotectConnection()
@@ -101,17 +110,13 @@ func (e *exchange) waitToRefuse() {
 	if e.wasAdmitted {
 		cost += executionCost
 	}
-	if e.request.Close || e.writer.Header()["Connection"] != nil {
-		cost += e.connection.stream.getOpeningCost()
+	if e.isLast {
+		cost += connectionCost
 	}
 	// A short timeout must not be a way around the queue.
 	maxWait := max(e.call.Timeout()-time.Since(e.startedAt), quota.MaxAcceptedWait)
 	s := e.server
-	isTurn, hasWaited := s.overhead.Wait(s.draining, quota.Work{Tenant: e.tenant, Cost: cost, MaxWait: maxWait})
-	// A client whose refusal gets no turn times out and reconnects, so only fewer accepts can slow it further.
-	if !isTurn {
-		s.overhead.TryCharge(unknownTenant{}, abandonedCost)
-	}
+	_, hasWaited := s.refusals.Wait(s.draining, quota.Work{Tenant: e.tenant, Cost: cost, MaxWait: maxWait})
 	if hasWaited {
 		// A waiting connection adds no concurrency, so the wait must not count toward its rebalancing.
 		e.connection.lastRequestAt = time.Now()
@@ -121,12 +126,11 @@ func (e *exchange) waitToRefuse() {
 // refundOverhead follows a request that has been served.
 func (e *exchange) refundOverhead() {
 	c, s := e.connection, e.server
-	if !c.hasBeenServed {
-		c.hasBeenServed = true
-		s.overhead.Refund(unknownTenant{}, c.stream.getOpeningCost())
+	if c.requestCount == 1 {
+		s.accepts.Refund(unknownTenant{}, creditRatio*connectionCost)
 	}
 	// The transfer of a large response has used that credit.
 	if e.download.charge.Size() == 0 {
-		s.overhead.Refund(e.tenant, servedCredit)
+		s.refusals.Refund(e.tenant, creditRatio*refusalCost)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/testing/simnet"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -180,19 +181,23 @@ func TestFloodBeyondTheConnectionLimitLeavesOtherTenantsTheirConnections(t *test
 	})
 }
 
-func TestIdleServerAcceptsAtOnceAfterAStall(t *testing.T) {
+func TestStallDoesNotSlowLaterAccepts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, Options{}, nil)
-		for range 4 * delaySampleCount {
-			f.server.cpuDelay.addSample(time.Now(), time.Second)
-		}
-		time.Sleep(time.Second)
-		requireMaxDuration(t, "a call behind 1,000 silent connections", 20*time.Millisecond, func() {
+		callBehindSilentConnections := func() {
 			for range 1000 {
 				_ = f.dialServer().Close()
 			}
 			requireBody(t, f.sendRequest(testGetLine, "", lightHeader), "7")
-		})
+		}
+		startedAt := time.Now()
+		callBehindSilentConnections()
+		usualDuration := time.Since(startedAt)
+		for range 4 * delaySampleCount {
+			f.server.cpuDelay.addSample(time.Now(), time.Second)
+		}
+		time.Sleep(time.Second)
+		requireMaxDuration(t, "a call behind 1,000 silent connections", usualDuration+5*time.Millisecond, callBehindSilentConnections)
 	})
 }
 
@@ -220,7 +225,7 @@ func (execute executorFunc) Execute(ctx context.Context, request *wire.Request) 
 	return execute(ctx, request)
 }
 
-func TestWaitToBeAcceptedIsNoQueueDelay(t *testing.T) {
+func TestWaitToBeAcceptedShortensTheTimeoutAndIsNoQueueDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, sentAt := simnet.New(1), time.Now()
 		listener, err := network.Host("gateway").Listen(serverAddress)
@@ -230,14 +235,17 @@ func TestWaitToBeAcceptedIsNoQueueDelay(t *testing.T) {
 		server := NewServer(executorFunc(func(ctx context.Context, request *wire.Request) *wire.Response {
 			if wait, delay := time.Since(sentAt), time.Since(wire.GetReceivedAt(ctx)); wait == 0 || delay != 0 {
 				t.Errorf("queue delay=%s after a wait of %s, expected none after some wait", delay, wait)
+			} else if request.Timeout()+wait != wire.DefaultTimeout {
+				t.Errorf("timeout=%s after a wait of %s, expected a sum of %s", request.Timeout(), wait, wire.DefaultTimeout)
 			}
 			return respondWith(&wire.Result{Value: []byte("7"), Version: 1})(request)
 		}), Options{})
 		defer server.Close()
-		server.overhead.TryCharge(unknownTenant{}, 10*burstCost)
+		server.accepts.TryCharge(unknownTenant{}, 100*quota.OverheadBurst)
 		go func() { _ = server.Serve(stampedListener{listener, sentAt}) }()
 		f := &fixture{t: t, host: network.Host("client")}
 		requireBody(t, f.sendRequest(testGetLine, ""), "7")
+		requireProblem(t, f.sendRequest(testGetLine+"?timeout=1ms", ""), 429, "overloaded", "before the connection was accepted")
 	})
 }
 
@@ -251,19 +259,47 @@ func (f *busyFleet) GetQueueDelay(now time.Time) time.Duration {
 	return min(max(f.busyUntil.Sub(now), 0), maxDelaySample)
 }
 
-func TestTenfoldBurstOnABusyGatewayIsRefusedAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var requestCount atomic.Int64
-		f := startFixture(t, Options{Fleet: &busyFleet{busyUntil: time.Now().Add(time.Hour)}}, func(request *wire.Request) *wire.Response {
-			if requestCount.Add(1)%10 == 1 {
-				return respondWith(&wire.Result{Version: 1})(request)
-			}
-			return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, testHint, "shed")}
+func TestBurstOnABusyGatewayIsRefusedAtOnce(t *testing.T) {
+	for name, burst := range map[string]struct {
+		load        int64
+		isReconnect bool
+	}{"tenfold": {10, false}, "threefold with a connection per call": {3, true}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var requestCount atomic.Int64
+				f := startFixture(t, Options{Fleet: &busyFleet{busyUntil: time.Now().Add(time.Hour)}}, func(request *wire.Request) *wire.Response {
+					if requestCount.Add(1)%burst.load == 1 {
+						return respondWith(&wire.Result{Version: 1})(request)
+					}
+					return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, testHint, "shed")}
+				})
+				transport := f.newTransport(0)
+				transport.DisableKeepAlives = burst.isReconnect
+				for index := 0; index < 4000 && !t.Failed(); index++ {
+					requireMaxDuration(t, "a call", 0, func() { sendGet(transport, newTenantGet("heavy")) })
+					time.Sleep(500 * time.Microsecond)
+				}
+			})
 		})
-		transport := f.newTransport(0)
-		for range 4000 {
-			requireMaxDuration(t, "a call", 0, func() { sendGet(transport, newTenantGet("heavy")) })
-			time.Sleep(500 * time.Microsecond)
+	}
+}
+
+func TestConnectionsAreNotRetiredWhileNewOnesWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, Options{MaxConnectionRequests: 4}, nil)
+		connection := f.dialServer()
+		requireBody(t, connection.sendRequest(testGetLine, ""), "7")
+		for range 1000 {
+			_ = f.dialServer().Close()
+		}
+		synctest.Wait()
+		for range 10 {
+			if connection.sendRequest(testGetLine, "").isLastReply {
+				t.Fatal("the connection was retired")
+			}
+		}
+		if time.Sleep(2 * quota.MaxAcceptedWait); !connection.sendRequest(testGetLine, "").isLastReply {
+			t.Error("the connection outlasts its cap although new ones no longer wait")
 		}
 	})
 }

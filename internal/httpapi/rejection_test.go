@@ -1,12 +1,10 @@
 package httpapi
 
 import (
+	"io"
 	"strings"
 	"testing"
 	"testing/synctest"
-	"time"
-
-	"github.com/kiwave/kvgate/internal/wire"
 )
 
 func TestUnparsableRequestsGetProblems(t *testing.T) {
@@ -21,18 +19,33 @@ func TestUnparsableRequestsGetProblems(t *testing.T) {
 			connection.Close()
 		}
 		f.requireRejection(f.sendRequest("GET /v1/kv/n/p/%zz", ""), 400, "invalid_argument", "not valid HTTP")
-		time.Sleep(time.Second) // net/http waits for 500 ms before it closes such a connection.
 	})
 }
 
-func TestValueThatLooksLikeARejectionIsUnchanged(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		// At one of these offsets a write to the connection starts with the status line.
-		const rejection = "HTTP/1.1 431 "
-		for offset := range len(rejection) {
-			value := strings.Repeat("x", offset) + strings.Repeat(rejection, 1000) + "x"
-			f := startFixture(t, Options{}, respondWith(&wire.Result{Value: []byte(value), Version: 1}))
-			requireBody(t, f.sendRequest("GET /v1/kv/n/p/s", ""), value)
-		}
-	})
+// Each request is followed by a valid one, which must not be executed.
+func TestAmbiguousRequestsEndTheirConnection(t *testing.T) {
+	for head, status := range map[string]int{
+		formatHead(putLine, -1, "Content-Length : 5"):            400,
+		formatHead(putLine, 5, "Content-Length: 6"):              400,
+		formatHead(putLine, -1, "Content-Length: +5"):            400,
+		formatHead(putLine, -1, "Transfer-Encoding: gzip"):       400,
+		formatHead(putLine, -1, "Transfer-Encoding: chunked"):    400,
+		formatHead(putLine, 0, "Host: other"):                    400,
+		formatHead(putLine, 0, "Expect: nothing"):                417,
+		formatHead("PUT /v1/unknown", 5, "Expect: 100-continue"): 404,
+		putLine + " HTTP/1.1\r\n\r\n":                            400,
+		putLine + " HTTP/1.1\r\nHost: a b\r\n\r\n":               400,
+		"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n":                       505,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startFixture(t, Options{}, nil)
+			connection := f.dialServer()
+			connection.writeText(head + formatHead(putLine, 0))
+			actual := connection.readReply("PUT")
+			rest, _ := io.ReadAll(connection.reader)
+			if actual.status != status || !actual.isLastReply || len(rest) > 0 || len(f.takeRequests()) > 0 {
+				t.Errorf("%q got %d and then %q, expected only a last reply with status %d", head, actual.status, rest, status)
+			}
+		})
+	}
 }

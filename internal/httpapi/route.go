@@ -72,10 +72,6 @@ func (r *resource) findEndpoint(method string) *endpoint {
 
 // dispatch serves the request, or returns the problem to answer with.
 func (e *exchange) dispatch() *problem {
-	if err := e.connection.stream.headers.StartHandler(e.request); err != nil {
-		e.writer.Header()["Connection"] = connectionClose
-		return newTooLarge("%v", err)
-	}
 	if problem := e.authenticate(); problem != nil {
 		return problem
 	}
@@ -85,7 +81,7 @@ func (e *exchange) dispatch() *problem {
 	}
 	endpoint := resource.findEndpoint(e.request.Method)
 	if endpoint == nil {
-		e.writer.Header().Set("Allow", resource.allow)
+		e.addField("Allow", resource.allow)
 		return newProblem(http.StatusMethodNotAllowed, "method_not_allowed", "method=%.20q is not allowed here, expected one of %s", e.request.Method, resource.allow)
 	}
 	if problem := e.query.parse(e.request.URL.RawQuery, endpoint.parameters|newParameterSet(parameterTimeout)); problem != nil {
@@ -107,6 +103,9 @@ func (e *exchange) dispatch() *problem {
 	e.dropHeaders()
 	e.openTransfers()
 	e.protectWithinShare()
+	if problem := e.deductAcceptDelay(); problem != nil {
+		return problem
+	}
 	return endpoint.serve(e)
 }
 

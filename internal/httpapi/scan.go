@@ -77,7 +77,7 @@ func (w *jsonWriter) writePageFields(scan *wire.Operation, pages ...*wire.Result
 	separator := ""
 	for _, page := range pages {
 		for item := range page.IterateItems() {
-			if w.isBroken {
+			if w.exchange.isBroken {
 				return
 			}
 			w.writeText(separator)

@@ -12,8 +12,8 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,7 +61,7 @@ type Options struct {
 	MaxConnections int
 	// HeaderTimeout (default 10 s) bounds the receipt of a request's headers.
 	HeaderTimeout time.Duration
-	// TransferTimeout (default 30 s) bounds the receipt of a whole request, and the sending of a large response.
+	// TransferTimeout (default 30 s) bounds the receipt of a whole request, and the sending of a response.
 	TransferTimeout time.Duration
 	// Limiter bounds the bodies held at once. The default has quota.GatewayLimits.
 	Limiter *quota.Limiter
@@ -74,9 +74,6 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// maxHeaderBytes is over twice the longest valid request line, and bounds a connection's memory.
-const maxHeaderBytes = connlimit.MaxHeaderBytes
-
 // reservedConnectionDivisor gives the part of MaxConnections in which only requests within their tenant's share execute.
 const reservedConnectionDivisor = 8
 
@@ -86,15 +83,18 @@ var connectionShareRefusal = wire.NewRefusal(wire.CodeOverloaded, quota.RetryAft
 type Server struct {
 	executor           Executor
 	options            Options
-	server             http.Server
 	limiter            *connlimit.Limiter
 	connectionCount    atomic.Int64
 	uploads, downloads transferSet
-	// overhead is nil without overload protection.
-	overhead *quota.Scheduler
-	cpuDelay delayMeter
-	// acceptResumedAt is the end of the accept loop's latest wait for a turn.
-	acceptResumedAt atomic.Pointer[time.Time]
+	mutex              sync.Mutex
+	connections        map[*connection]struct{}
+	// removed wakes Shutdown.
+	removed chan struct{}
+	// refusals and accepts are nil without overload protection.
+	refusals, accepts *quota.Scheduler
+	cpuDelay          delayMeter
+	// acceptResumedAt is the end of the accept loop's latest wait for a turn. Only that loop uses it.
+	acceptResumedAt time.Time
 	// draining ends at Shutdown.
 	draining   context.Context
 	startDrain context.CancelFunc
@@ -112,67 +112,40 @@ func NewServer(executor Executor, options Options) *Server {
 		options.Limiter = quota.New(quota.GatewayLimits)
 	}
 	s := &Server{executor: executor, options: options, limiter: connlimit.New(options.MaxConnections)}
+	s.connections = map[*connection]struct{}{}
+	s.removed = make(chan struct{}, 1)
 	s.draining, s.startDrain = context.WithCancel(context.Background())
-	s.acceptResumedAt.Store(&time.Time{})
 	if !options.Limiter.IsDisabled() {
-		s.overhead = quota.NewScheduler(quota.Resource{GetRate: s.computeOverheadRate, Burst: burstCost})
+		s.refusals = quota.NewScheduler(quota.NewOverheadResource(refusalWindow, s.getCPUDelay))
+		s.accepts = quota.NewConnectionScheduler(acceptWindow, s.getCPUDelay)
 	}
 	options.Limiter.Requests.AddEvictor(s.uploads.evictSlowConnections)
 	options.Limiter.Responses.AddEvictor(s.downloads.evictSlowConnections)
-	s.server = http.Server{
-		Handler:           http.HandlerFunc(s.serveHTTP),
-		ConnContext:       s.attachConnection,
-		ConnState:         s.trackConnection,
-		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: options.HeaderTimeout,
-		ReadTimeout:       options.TransferTimeout,
-		// The write timeout starts at the end of the headers, so it spans the body and the execution.
-		WriteTimeout: 2*options.TransferTimeout + wire.MaxTimeout,
-		// Closing an idle connection races with the client's next request. This is above the idle
-		// timeouts of common clients, so that they close first.
-		IdleTimeout: 2 * time.Minute,
-		ErrorLog:    slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
-	}
 	return s
 }
 
-// Serve accepts connections until Shutdown or Close, and then returns http.ErrServerClosed.
-func (s *Server) Serve(listener net.Listener) error {
-	limited := newLimitedListener(listener, s)
-	defer limited.waitForRefusals()
-	return s.server.Serve(limited)
-}
-
-// Shutdown stops accepting connections and waits for the requests in progress.
-func (s *Server) Shutdown(ctx context.Context) error {
-	s.startDrain()
-	return s.server.Shutdown(ctx)
-}
-
-// Close drops every connection.
-func (s *Server) Close() error {
-	s.startDrain()
-	return s.server.Close()
-}
-
-func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
-	connection := request.Context().Value(connectionKey{}).(*connection)
-	connection.stream.hasHandler.Store(true)
-	connection.stream.headerCharge.Release()
-	e := &exchange{server: s, connection: connection, writer: writer, request: request, startedAt: time.Now()}
+// serveRequest reads a request and answers it.
+func (e *exchange) serveRequest() {
+	s, c := e.server, e.connection
+	if problem := e.readRequest(); e.request == nil {
+		e.isLast = true
+		if e.isBroken = problem == nil; !e.isBroken {
+			e.sendBytes(formatLastResponse(problem))
+		}
+		return
+	}
 	defer e.upload.release()
 	defer e.download.release()
-	s.cpuDelay.addSample(e.startedAt, e.startedAt.Sub(connection.getReceivedAt()))
-	if s.shouldRetire(connection, e.startedAt) {
-		writer.Header()["Connection"] = connectionClose
-	}
+	e.fields = e.fieldBuffer[:0]
+	s.cpuDelay.addSample(e.startedAt, e.startedAt.Sub(c.getReceivedAt()))
+	e.isLast = s.shouldRetire(c, e.startedAt) || e.isLast
 	if problem := e.dispatch(); problem != nil {
 		e.dropHeaders()
 		e.writeProblem(problem)
 	}
-	connection.stream.headerCharge = quota.Charge{Pool: s.options.Limiter.Requests}
+	c.headerCharge = quota.Charge{Pool: s.options.Limiter.Requests}
 	if e.tenant != nil {
-		connection.stream.headerCharge.Tenant = &e.tenant.Requests
+		c.headerCharge.Tenant = &e.tenant.Requests
 	}
 	if !e.isRefused {
 		e.refundOverhead()
@@ -183,7 +156,6 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, request *http.Request) {
 type exchange struct {
 	server     *Server
 	connection *connection
-	writer     http.ResponseWriter
 	request    *http.Request
 	startedAt  time.Time
 	grant      *wire.Grant
@@ -196,12 +168,18 @@ type exchange struct {
 	query      query
 	headers    writeHeaders
 	isBodyRead bool
+	// awaitsContinue means that the client sends its body only after a 100 response.
+	awaitsContinue bool
 	// hasActionID means that the client has named an action, and isRefused that the response serves nothing.
 	hasActionID, isRefused bool
 	// hasExecuted is set by the first of a scan's rounds, the only one that has waited in a queue.
 	hasExecuted bool
 	wasAdmitted bool
 
+	responseHead
+	fieldBuffer [64]byte
+	// isBroken means that the client is gone.
+	isBroken         bool
 	upload, download transfer
 
 	// The executor's input is embedded, so that a single-key request allocates it with the exchange.
@@ -239,9 +217,9 @@ func (e *exchange) executeCall() (*wire.Response, *problem) {
 		return nil, newResultProblem(connectionShareRefusal, nil)
 	}
 	defer e.unprotectConnection()
-	// net/http cancels its own context when the client half-closes, although it still reads. The timeout bounds the call.
 	ctx := e.grant.GetContext()
-	if !e.hasExecuted {
+	isFirstRound := !e.hasExecuted
+	if isFirstRound {
 		e.hasExecuted, ctx = true, wire.WithReceivedAt(ctx, e.connection.getReceivedAt())
 	}
 	if len(e.call.Operations) > 1 {
@@ -252,6 +230,8 @@ func (e *exchange) executeCall() (*wire.Response, *problem) {
 	}
 	response := e.server.executor.Execute(ctx, &e.call)
 	e.wasAdmitted = response.Failure == nil
-	e.announceAction(response.Load)
+	if isFirstRound {
+		e.announceAction(response.Load)
+	}
 	return response, nil
 }

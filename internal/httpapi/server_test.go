@@ -49,7 +49,7 @@ func TestOversizeContentLengthIsRefusedBeforeTheBody(t *testing.T) {
 				}
 			}
 		}
-		time.Sleep(time.Minute) // net/http delays the close of such connections.
+		time.Sleep(time.Minute) // The server discards the input of such connections for a while.
 	})
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 func TestUnfinishedBodiesOfOneTenantLeaveConnectionsToOthers(t *testing.T) {
-	// net/http reads the body of a rejected request too.
+	// The server reads the body of a rejected request too.
 	for _, requestLine := range []string{putLine, "PUT /v1/unknown"} {
 		synctest.Test(t, func(t *testing.T) {
 			const maxConnections = 16

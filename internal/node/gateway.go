@@ -111,7 +111,8 @@ func (g *Gateway) start(config GatewayConfig) error {
 		config.HTTP.Logger, config.HTTP.Fleet, config.HTTP.Limiter = g.logger, g.gateway, g.gateway.Limiter()
 		config.HTTP.CheckAnonymous = g.credentials.CheckBrowserAccess
 		g.httpServer = httpapi.NewServer(g.gateway, config.HTTP)
-		g.startServing(g.httpServer.Serve, addTLS(transport.AddTimestamps(listener), g.credentials.NewServerTLS()))
+		listener = addTLS(transport.AddTimestamps(listener), g.credentials.NewServerTLS(), g.httpServer.GetHandshakeScheduler())
+		g.startServing(g.httpServer.Serve, listener)
 	}
 	return g.startAdmin(config.AdminAddress, admin.Config{CheckReady: g.checkReady, FetchStatus: g.fetchStatus, Gatherer: gatherer})
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/kiwave/kvgate/internal/admin"
 	"github.com/kiwave/kvgate/internal/dashboard"
 	"github.com/kiwave/kvgate/internal/fdlimit"
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/transport"
 )
@@ -121,12 +122,12 @@ func listen(network transport.Network, parameter, address string) (net.Listener,
 	return listener, address, nil
 }
 
-// addTLS returns listener itself if config is nil.
-func addTLS(listener net.Listener, config *tls.Config) net.Listener {
+// addTLS is transport.NewTLSListener, or returns listener itself if config is nil.
+func addTLS(listener net.Listener, config *tls.Config, scheduler *quota.Scheduler) net.Listener {
 	if config == nil {
 		return listener
 	}
-	return transport.NewTLSListener(listener, config)
+	return transport.NewTLSListener(listener, config, scheduler)
 }
 
 // startServing runs serve in the background, and fails the node if it ends with an error.
@@ -158,7 +159,7 @@ func (l *lifecycle) startAdmin(address string, config admin.Config) error {
 	}
 	l.adminServer, l.adminAddress = admin.NewServer(config, listener.Addr()), address
 	l.adminServer.Handler = l.credentials.ProtectAdminHandler(l.adminServer.Handler)
-	l.startServing(l.adminServer.Serve, admin.LimitServer(l.adminServer, addTLS(listener, l.credentials.NewAdminServerTLS())))
+	l.startServing(l.adminServer.Serve, admin.LimitServer(l.adminServer, addTLS(listener, l.credentials.NewAdminServerTLS(), nil)))
 	return nil
 }
 

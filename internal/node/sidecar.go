@@ -105,7 +105,7 @@ func (s *Sidecar) startRedis(config SidecarConfig) error {
 		options.CheckPassword = func(password []byte) bool { return config.Passwords.Check(password, time.Now()) }
 	}
 	s.redisServer, s.redisAddress = resp.NewServer(s.upstream, options), address
-	s.startServing(s.redisServer.Serve, addTLS(transport.AddTimestamps(listener), s.credentials.NewServerTLS()))
+	s.startServing(s.redisServer.Serve, addTLS(transport.AddTimestamps(listener), s.credentials.NewServerTLS(), nil))
 	return nil
 }
 
@@ -120,7 +120,8 @@ func (s *Sidecar) startHTTP(config SidecarConfig) error {
 		options.AuthenticateToken = config.Passwords.AuthenticateToken
 	}
 	s.httpServer, s.httpAddress = httpapi.NewServer(s.upstream, options), address
-	s.startServing(s.httpServer.Serve, addTLS(transport.AddTimestamps(listener), s.credentials.NewServerTLS()))
+	listener = addTLS(transport.AddTimestamps(listener), s.credentials.NewServerTLS(), s.httpServer.GetHandshakeScheduler())
+	s.startServing(s.httpServer.Serve, listener)
 	return nil
 }
 

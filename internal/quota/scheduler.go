@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission/fairqueue"
@@ -44,6 +45,8 @@ type Scheduler struct {
 	// slowestRate is the lowest recent rate. It grows by at most the factor e in MaxAcceptedWait.
 	slowestRate float64
 	advancedAt  time.Time
+	// enqueuedAt is when work has last had to wait, or nil.
+	enqueuedAt atomic.Pointer[time.Time]
 }
 
 // Work is a request for a turn. Tenant is any comparable value.
@@ -157,6 +160,7 @@ func (s *Scheduler) enqueueLocked(work Work, resume func(isTurn bool)) (expiry *
 	})
 	entry.Value = waiter{resume, expiry}
 	s.queue.Push(entry)
+	s.enqueuedAt.Store(new(time.Now()))
 	s.setTimerLocked()
 	return expiry
 }
@@ -183,6 +187,15 @@ func (s *Scheduler) Wait(ctx context.Context, work Work) (isTurn, hasWaited bool
 		expiry.Reset(0)
 		return <-resumed, true
 	}
+}
+
+// IsDelaying reports whether any work has had to wait in the last MaxAcceptedWait.
+func (s *Scheduler) IsDelaying(now time.Time) bool {
+	if s == nil {
+		return false
+	}
+	enqueuedAt := s.enqueuedAt.Load()
+	return enqueuedAt != nil && now.Sub(*enqueuedAt) < MaxAcceptedWait
 }
 
 // ReleaseSlot ends work that has started, if the resource has a SlotCount.

@@ -2,17 +2,28 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
+	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/quota"
 )
 
 // Each stalled connection is opened again when the server closes it, and there are more than the port admits.
 func TestRenewedStalledHandshakesAtFullPortLockNobodyOut(t *testing.T) {
-	const slotCount, maxConnections, clientCount = 8, 24, 20
+	t.Run("one byte from the same host", func(t *testing.T) { checkRenewedHandshakes(t, "client", partialHello[:1], 24, 28) })
+	t.Run("one byte", func(t *testing.T) { checkRenewedHandshakes(t, "stranger", partialHello[:1], 24, 28) })
+	t.Run("one record", func(t *testing.T) { checkRenewedHandshakes(t, "stranger", partialHello, 24, 28) })
+}
+
+func checkRenewedHandshakes(t *testing.T, host string, input []byte, maxConnections, stalledCount int) {
+	const slotCount, clientCount = 8, 20
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		secured := newTLSFixture(t)
 		listener, err := secured.wrapNetwork(f.network.Host("server")).Listen(serverAddress)
@@ -24,12 +35,12 @@ func TestRenewedStalledHandshakesAtFullPortLockNobodyOut(t *testing.T) {
 		var holders, clients sync.WaitGroup
 		defer holders.Wait()
 		defer cancel()
-		for range maxConnections + 4 {
+		for range stalledCount {
 			holders.Go(func() {
 				for ctx.Err() == nil {
-					if conn, err := f.network.Host("stranger").Dial(ctx, serverAddress); err == nil {
+					if conn, err := f.network.Host(host).Dial(ctx, serverAddress); err == nil {
 						stopClose := context.AfterFunc(ctx, func() { _ = conn.Close() })
-						_, _ = conn.Write([]byte{22})
+						_, _ = conn.Write(input)
 						_, _ = io.Copy(io.Discard, conn)
 						stopClose()
 						_ = conn.Close()
@@ -51,9 +62,35 @@ func TestRenewedStalledHandshakesAtFullPortLockNobodyOut(t *testing.T) {
 	})
 }
 
+// The scheduler allows 100 handshakes a second.
+func TestBacklogOfHandshakesDelaysNoNewOneAndEnds(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		secured := newTLSFixture(t)
+		listener, err := f.network.Host("server").Listen(serverAddress)
+		requireError(t, err, nil)
+		defer listener.Close()
+		scheduler := quota.NewConnectionScheduler(handshakeCost, func(time.Time) time.Duration { return 10 * time.Millisecond })
+		go serveTLSEcho(NewTLSListener(listener, secured.server, scheduler))
+		var backlog []net.Conn
+		for range 1000 {
+			backlog = append(backlog, f.sendUnauthenticated(partialHello))
+		}
+		time.Sleep(100 * time.Millisecond)
+		startedAt := time.Now()
+		requireError(t, tls.Client(f.sendUnauthenticated(nil), secured.client).Handshake(), nil)
+		if duration := time.Since(startedAt); duration > 50*time.Millisecond {
+			t.Errorf("the newest handshake took %s, expected at most 50ms", duration)
+		}
+		time.Sleep(DefaultDialTimeout)
+		if openCount := len(slices.DeleteFunc(backlog, isClosedByServer)); openCount < 200 || openCount > 250 {
+			t.Errorf("open_count=%d, expected the 200 to 250 that have had a turn", openCount)
+		}
+	})
+}
+
 func TestHandshakesAreNotEvictedFasterThanTheyAreServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool, slots := &newHandshakeLimiter().started, make([]slot, 2*maxHandshakeCount)
+		pool, slots := &newHandshakeLimiter(nil).started, make([]slot, 2*maxHandshakeCount)
 		pool.failureRatio = 1
 		var evictedCount atomic.Int32
 		for index := range slots {
@@ -77,7 +114,7 @@ func TestHandshakesAreNotEvictedFasterThanTheyAreServed(t *testing.T) {
 
 func TestEarlierHealthChecksDoNotShortenTheGracePeriod(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool, slots := &newHandshakeLimiter().started, make([]slot, maxHandshakeCount+1)
+		pool, slots := &newHandshakeLimiter(nil).started, make([]slot, maxHandshakeCount+1)
 		for range 2 * maxHandshakeCount {
 			var check slot
 			pool.acquire(&check, nil)

@@ -17,13 +17,17 @@ func (f *fixture) dialFromHost(host string, count int) (connections []net.Conn) 
 	return connections
 }
 
+// partialHello is a complete record with the first byte of a ClientHello.
+var partialHello = []byte{22, 3, 1, 0, 1, 1}
+
 // measureCallBesideSlowHandshakes fills every slot from host, with handshakes that have not reached their grace period.
 func (f *fixture) measureCallBesideSlowHandshakes(host string, callServer func()) time.Duration {
 	for _, conn := range f.dialFromHost(host, maxHandshakeCount+10) {
-		_, err := conn.Write([]byte{22})
+		_, err := conn.Write(partialHello)
 		requireError(f.t, err, nil)
 	}
-	time.Sleep(10 * time.Millisecond)
+	// The handshakes start in turns.
+	time.Sleep(maxHandshakeGracePeriod / 3)
 	startedAt := time.Now()
 	callServer()
 	return time.Since(startedAt)

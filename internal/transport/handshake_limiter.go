@@ -1,14 +1,20 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"fmt"
 	"net"
 	"sync/atomic"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/quota"
 )
 
 const (
+	// handshakeCost is the CPU time of a handshake, in microseconds.
+	handshakeCost = 500
 	// maxHandshakeCount bounds the connections of one listener that are in their handshake. On the binary port, that includes the token.
 	maxHandshakeCount = 512
 	// maxWorkingHandshakeCount is slotPool.maxWorkingCount for them.
@@ -37,11 +43,28 @@ func runServerHandshake(session *tls.Conn) error {
 	return nil
 }
 
-// handshakeLimiter bounds the memory of one listener's unauthenticated connections.
-type handshakeLimiter struct{ started, large slotPool }
+// handshakeLimiter bounds the CPU time and the memory of one listener's unauthenticated connections. The remote
+// hosts take turns in scheduler, and a connection that gets none within DefaultDialTimeout is closed.
+type handshakeLimiter struct {
+	scheduler      *quota.Scheduler
+	started, large slotPool
+}
 
-func newHandshakeLimiter() *handshakeLimiter {
-	return &handshakeLimiter{started: slotPool{maxCount: maxHandshakeCount, maxWorkingCount: maxWorkingHandshakeCount}, large: slotPool{maxCount: maxLargeHandshakeCount}}
+func newHandshakeLimiter(scheduler *quota.Scheduler) *handshakeLimiter {
+	if scheduler == nil {
+		scheduler = quota.NewConnectionScheduler(0, nil)
+	}
+	return &handshakeLimiter{
+		scheduler: scheduler,
+		started:   slotPool{maxCount: maxHandshakeCount, maxWorkingCount: maxWorkingHandshakeCount},
+		large:     slotPool{maxCount: maxLargeHandshakeCount},
+	}
+}
+
+func (l *handshakeLimiter) newGuard() *handshakeGuard {
+	g := &handshakeGuard{limiter: l}
+	g.ctx, g.cancel = context.WithCancel(context.Background())
+	return g
 }
 
 // handshakeGuard is one accepted connection's use of a handshakeLimiter. A nil guard limits nothing.
@@ -50,6 +73,12 @@ type handshakeGuard struct {
 	started, large slot
 	// isReleased is set once the connection has authenticated or is closed.
 	isReleased atomic.Bool
+	// ctx ends then too.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// header is that of the first record. hasStarted is set once the connection has had its turn.
+	header     [recordHeaderBytes]byte
+	hasStarted bool
 	// receivedBytes counts the ciphertext until isReleased, and bufferedBytes that since the last plaintext. Only the reader uses them.
 	receivedBytes, bufferedBytes int
 }
@@ -61,7 +90,7 @@ func (g *handshakeGuard) readCiphertext(socket net.Conn, buffer []byte) (int, er
 	}
 	g.startGracePeriod()
 	size, err := socket.Read(buffer)
-	if g.recordCiphertext(size); g != nil && size > 0 && !g.isReleased.Load() && !g.acquireSlots(socket, size) {
+	if g.recordCiphertext(size); g != nil && size > 0 && !g.isReleased.Load() && !g.acquireSlots(socket, buffer[:size]) {
 		return 0, net.ErrClosed
 	}
 	return size, err
@@ -69,28 +98,40 @@ func (g *handshakeGuard) readCiphertext(socket net.Conn, buffer []byte) (int, er
 
 // startGracePeriod precedes each wait for the peer.
 func (g *handshakeGuard) startGracePeriod() {
-	if g != nil && g.receivedBytes > 0 && !g.isReleased.Load() {
+	if g != nil && g.hasStarted && !g.isReleased.Load() {
 		g.limiter.started.startGracePeriod(&g.started)
 		g.limiter.large.startGracePeriod(&g.large)
 	}
 }
 
-func (g *handshakeGuard) acquireSlots(socket net.Conn, sizeBytes int) bool {
+func (g *handshakeGuard) acquireSlots(socket net.Conn, received []byte) bool {
 	previousBytes := g.receivedBytes
-	if previousBytes == 0 {
-		g.started.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String()) // The addresses without a port share "".
-		g.large.host = g.started.host
+	g.receivedBytes += len(received)
+	copy(g.header[min(previousBytes, recordHeaderBytes):], received)
+	if !g.hasStarted {
+		// Until the first record is complete, an ordinary one costs only its buffer.
+		recordBytes := recordHeaderBytes + int(binary.BigEndian.Uint16(g.header[3:]))
+		if g.receivedBytes < recordBytes && recordBytes <= largeHandshakeBytes {
+			return true
+		}
+		if g.hasStarted = g.waitToStart(socket); !g.hasStarted {
+			return false
+		}
 	}
-	g.receivedBytes += sizeBytes
-	closeSocket := func() { _ = socket.Close() }
-	if previousBytes == 0 && !g.limiter.started.acquire(&g.started, func() {
-		closeSocket()
+	return previousBytes > largeHandshakeBytes || g.receivedBytes <= largeHandshakeBytes ||
+		g.limiter.large.acquire(&g.large, func() { _ = socket.Close() })
+}
+
+// waitToStart reports whether the connection has got its turn and its started slot.
+func (g *handshakeGuard) waitToStart(socket net.Conn) bool {
+	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String()) // The addresses without a port share "".
+	g.started.host, g.large.host = host, host
+	isTurn, _ := g.limiter.scheduler.Wait(g.ctx, quota.Work{Tenant: host, Cost: handshakeCost, MaxWait: DefaultDialTimeout})
+	return isTurn && g.limiter.started.acquire(&g.started, func() {
+		_ = socket.Close()
 		// The reader may be in the other queue, where it would not notice.
 		g.limiter.large.release(&g.large, false)
-	}) {
-		return false
-	}
-	return previousBytes > largeHandshakeBytes || g.receivedBytes <= largeHandshakeBytes || g.limiter.large.acquire(&g.large, closeSocket)
+	})
 }
 
 // getDelayEnd implements the GetDelayEnd that package connlimit asks for.
@@ -109,6 +150,7 @@ func (g *handshakeGuard) finishHandshake() { g.limiter.started.free(&g.started) 
 // releaseSlots follows the connection's authentication or its end. It may be repeated.
 func (g *handshakeGuard) releaseSlots(isAuthenticated bool) {
 	if g != nil && !g.isReleased.Swap(true) {
+		g.cancel()
 		g.limiter.large.release(&g.large, isAuthenticated)
 		g.limiter.started.release(&g.started, isAuthenticated)
 	}

@@ -34,7 +34,7 @@ func runOnBothTLSListeners(t *testing.T, test func(t *testing.T, f *fixture, cal
 			listener, err := f.network.Host("server").Listen(serverAddress)
 			requireError(t, err, nil)
 			defer listener.Close()
-			go serveTLSEcho(NewTLSListener(listener, secured.server))
+			go serveTLSEcho(NewTLSListener(listener, secured.server, nil))
 			var session *tls.Conn
 			test(t, f, func() {
 				if session == nil {
@@ -92,12 +92,12 @@ func TestLongHandshakeMessageClosesTheConnection(t *testing.T) {
 
 func TestUnfinishedHandshakesAreBoundedAndLockNobodyOut(t *testing.T) {
 	record := append([]byte{22, 3, 1, 0x40, 0}, make([]byte, largeHandshakeBytes)...)
-	for sizeBytes, expectedCount := range map[int]int{1: maxHandshakeCount, len(record): maxLargeHandshakeCount} {
+	for expectedCount, input := range map[int][]byte{maxHandshakeCount: partialHello, maxLargeHandshakeCount: record} {
 		runOnBothTLSListeners(t, func(t *testing.T, f *fixture, callServer func()) {
 			var stalled []net.Conn
 			startHandshakes := func() {
 				for range 3 * maxHandshakeCount {
-					stalled = append(stalled, f.sendUnauthenticated(record[:sizeBytes]))
+					stalled = append(stalled, f.sendUnauthenticated(input))
 				}
 			}
 			startHandshakes()

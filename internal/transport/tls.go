@@ -50,7 +50,7 @@ func (n *tlsNetwork) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tlsListener{listener, &n.options, newHandshakeLimiter()}, nil
+	return tlsListener{listener, &n.options, newHandshakeLimiter(nil)}, nil
 }
 
 func (n *tlsNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
@@ -104,7 +104,7 @@ func (l tlsListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	secured := &TLSConn{Conn: conn, options: l.options, config: l.options.GetServerConfig(), records: recordLayer{Conn: conn}}
-	secured.records.guard = &handshakeGuard{limiter: l.limiter}
+	secured.records.guard = l.limiter.newGuard()
 	secured.records.session, secured.verifyServer = tls.Server(&secured.records, secured.config), func() error { return errDirectIO }
 	secured.records.input = getSessionInput(secured.records.session)
 	return secured, nil

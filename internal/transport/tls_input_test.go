@@ -103,7 +103,7 @@ func TestStreamKeepsAtMostOneRecord(t *testing.T) {
 		defer listener.Close()
 		plaintext, received := newPayload(1, 1<<20), make(chan []byte)
 		go func() {
-			conn, _ := NewTLSListener(listener, secured.server).Accept()
+			conn, _ := NewTLSListener(listener, secured.server, nil).Accept()
 			defer conn.Close()
 			streams <- conn.(*TLSStream)
 			data, _ := io.ReadAll(conn)

@@ -66,7 +66,7 @@ func TestStreamFreesItsBufferAfterKeyUpdate(t *testing.T) {
 		requireError(t, err, nil)
 		defer listener.Close()
 		go func() {
-			conn, _ := NewTLSListener(listener, secured.server).Accept()
+			conn, _ := NewTLSListener(listener, secured.server, nil).Accept()
 			defer conn.Close()
 			streams <- conn.(*TLSStream)
 			data, _ := io.ReadAll(conn)

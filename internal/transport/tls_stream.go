@@ -5,15 +5,18 @@ import (
 	"net"
 	"os"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/quota"
 )
 
 // errUntrimmedInput is temporary, so a tls.Conn stays usable after it.
 var errUntrimmedInput error = &net.OpError{Op: "read", Err: os.ErrDeadlineExceeded}
 
 // NewTLSListener is tls.NewListener for the protocols other than the binary one, with the limits of a
-// handshakeLimiter. Its connections are of type *TLSStream.
-func NewTLSListener(listener net.Listener, config *tls.Config) net.Listener {
-	return &streamListener{Listener: listener, config: config, limiter: newHandshakeLimiter()}
+// handshakeLimiter. Its connections are of type *TLSStream. Handshakes take turns in scheduler, or if that is nil in
+// one of the listener's own.
+func NewTLSListener(listener net.Listener, config *tls.Config, scheduler *quota.Scheduler) net.Listener {
+	return &streamListener{Listener: listener, config: config, limiter: newHandshakeLimiter(scheduler)}
 }
 
 type streamListener struct {
@@ -27,7 +30,7 @@ func (l *streamListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	stream := &TLSStream{socket: guardedSocket{Conn: conn, guard: handshakeGuard{limiter: l.limiter}}}
+	stream := &TLSStream{socket: guardedSocket{Conn: conn, guard: l.limiter.newGuard()}}
 	stream.Conn = tls.Server(&stream.socket, l.config)
 	stream.input = getSessionInput(stream.Conn)
 	return stream, nil
@@ -68,6 +71,9 @@ func (s *TLSStream) Read(buffer []byte) (int, error) {
 // NetConn returns the connection that the listener has wrapped.
 func (s *TLSStream) NetConn() net.Conn { return s.socket.Conn }
 
+// CloseSocket is Close without a message to the peer, so it never blocks.
+func (s *TLSStream) CloseSocket() { _ = s.socket.Close() }
+
 // GetDelayEnd returns when the connection has last waited for a handshake slot, or zero.
 func (s *TLSStream) GetDelayEnd() time.Time { return s.socket.guard.getDelayEnd() }
 
@@ -76,7 +82,7 @@ func (s *TLSStream) MarkAuthenticated() { s.socket.guard.releaseSlots(true) }
 
 type guardedSocket struct {
 	net.Conn
-	guard handshakeGuard
+	guard *handshakeGuard
 	// If requiresTrim is set, each Read needs a new isTrimmed. Otherwise package tls would continue after a record
 	// without plaintext, such as a key update, and block with the buffer of the earlier records.
 	requiresTrim, isTrimmed bool

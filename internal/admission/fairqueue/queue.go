@@ -39,6 +39,8 @@ type Entry struct {
 type Queue struct {
 	// Burst is the debt that a tenant may have without waiting. It is divided by the number of debtors when that debt begins.
 	Burst float64
+	// IsNewestFirst reverses the order of arrival.
+	IsNewestFirst bool
 
 	flowByTenant map[any]*flow
 	// creditByTenant has the refunds that found no debt, up to Burst each.
@@ -159,6 +161,9 @@ func (q *Queue) TryStart(tenant any, cost float64) bool {
 func (q *Queue) Push(entry *Entry) {
 	target := q.openFlow(entry.Tenant).selectClass(entry)
 	entry.element = target.waiting.PushBack(entry)
+	if q.IsNewestFirst {
+		target.waiting.MoveToFront(entry.element)
+	}
 	target.waitingCost += entry.Cost
 	q.waitingCount++
 }
