@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -48,10 +49,16 @@ type Batch struct {
 	compactedPrefixes [][]byte
 	// purgedHashes has the hashes of the partitions that the batch has purged.
 	purgedHashes map[uint64]bool
+	// deletionPrefixes are those of the expiry requests that the batch's deletes need.
+	deletionPrefixes [][]byte
 	// changesCursor is set if the batch writes or deletes the cursor of an entry that is committed in parts.
 	changesCursor bool
 	// pointDeletionBytes counts toward maxPointDeletionBytes.
 	pointDeletionBytes int
+	// change is nil unless the current write belongs to a namespace with a feed.
+	change *changeRecorder
+	// firstKeptChangeHour is 0 unless the batch trims the change table.
+	firstKeptChangeHour uint32
 }
 
 // applyState is the part of a Batch that outlasts the commit of a part.
@@ -64,6 +71,8 @@ type applyState struct {
 	// laterClockMs is that of the current command.
 	laterClockMs uint64
 	progress     entryProgress
+	// opaqueIDs is from the current request.
+	opaqueIDs opaqueIDOptions
 	// takenFragmentCount is the number of staged fragments that the end of the current entry deletes.
 	takenFragmentCount uint32
 	// resultBytes is the cost of the results that the caller holds. It is local to the leader.
@@ -98,9 +107,9 @@ func (b *Batch) GetState() *wire.ShardState {
 	return b.state
 }
 
-// SkipVersions leaves the next count key versions unused.
+// SkipVersions leaves the next count key versions unused, and invalidates the cursors of the shard's feeds.
 func (b *Batch) SkipVersions(count uint64) {
-	b.state.LastVersion += count
+	b.raiseLastVersion(b.state.LastVersion + count)
 }
 
 // Apply executes the log entry at index. A nil command only advances the applied index. The results
@@ -144,10 +153,17 @@ func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [
 	if err := b.adoptEntryVersion(command); err != nil {
 		return nil, err
 	}
-	b.state.LastVersion = max(b.state.LastVersion, command.MinLastVersion)
+	b.raiseLastVersion(command.MinLastVersion)
+	b.applyFeedSettings(command.Feeds)
+	b.trimChanges(command.FirstKeptChangeHour)
 	b.dropNamespaces(command.DroppedNamespaces)
 	if command.MigrateRecords && b.progress.OperationCount == 0 {
 		if err := b.migrateRecords(); err != nil {
+			return nil, err
+		}
+	}
+	if b.progress.OperationCount == 0 {
+		if err := b.deleteUnusedHeaders(command.UnusedHashHeaders); err != nil {
 			return nil, err
 		}
 	}
@@ -160,6 +176,7 @@ func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [
 			results[requestIndex] = make([]*wire.Result, len(request.Operations))
 		}
 		current := newAppliedRequest(request, needResults)
+		b.opaqueIDs = opaqueIDOptions{request.OpaqueIdRetentionHours, request.RejectsOpaqueIds, request.UnrecordedIndex}
 		for operationIndex, operation := range request.Operations {
 			// A part that was committed before a restart has applied the first operations.
 			if position++; position <= b.progress.OperationCount {
@@ -221,17 +238,20 @@ func (b *Batch) Commit() error {
 	b.deleteTakenFragments()
 	sh, state := b.shard, b.state
 	b.memory.cacheUpdate.Start(sh.cache)
+	b.prepareChangeIndex()
 	err := b.commitChanges()
 	if err == nil {
 		b.memory.cacheUpdate.Finish(&sh.applyBuffers)
+		sh.state.Store(state)
+		sh.changes.wakeWaiters(b.memory.changedHashes)
 		b.memory.release()
+		sh.expiry.publishRequests()
 	}
 	b.view.pendingRows.release()
 	*b = Batch{}
 	if err != nil {
 		return fmt.Errorf("commit index=%d of shard_id=%d: %w", state.AppliedIndex, state.Shard.ShardId, err)
 	}
-	sh.state.Store(state)
 	return nil
 }
 
@@ -264,14 +284,19 @@ func (b *Batch) writeTo(batch *pebble.Batch) error {
 		return err
 	}
 	b.memory.cacheUpdate.UpdateDeadRanges()
+	if err := b.writeChangeTrim(batch); err != nil {
+		return err
+	}
 	// In key order, the memtable inserts share most of their search path.
 	b.view.pendingRecords.sortRecords()
 	for key, encoded := range b.view.pendingRecords.listRecords() {
-		if err := batch.Set(key, encoded, nil); err != nil {
+		if err := errors.Join(batch.Set(key, encoded, nil), writeExpiryRequest(batch, b.fileRecordRequest(key, encoded))); err != nil {
 			return err
 		}
 	}
-	if err := b.writeRecordExpiry(batch); err != nil {
+	var err error
+	b.fileDeletionRequests(func(key []byte) { err = errors.Join(err, writeExpiryRequest(batch, key)) })
+	if err := errors.Join(err, b.writeRecordExpiry(batch)); err != nil {
 		return err
 	}
 	if err := b.writeConvertedDeletion(batch); err != nil {
@@ -294,7 +319,7 @@ func (b *Batch) writeOverlay(batch *pebble.Batch, changes *overlay) error {
 
 func (b *Batch) writeRow(batch *pebble.Batch, key []byte, pending layout.Row) error {
 	b.memory.cacheUpdate.ChangeRow(key, pending)
-	return b.writeRowTo(batch, key, pending)
+	return errors.Join(b.writeRowTo(batch, key, pending), writeExpiryRequest(batch, b.fileRowRequest(key, pending)))
 }
 
 func (b *Batch) writePrefixDeletion(batch *pebble.Batch, prefix []byte) error {

@@ -24,7 +24,7 @@ func (b *Batch) isBufferable() bool {
 	previous, rows := b.shard.State(), b.view.pendingRows
 	if b.state.Shard != previous.Shard || b.state.RequestWatermarkMs != previous.RequestWatermarkMs || b.state.EntryVersion != previous.EntryVersion ||
 		b.state.IsCorrupt != previous.IsCorrupt || b.state.PendingReconfiguration != previous.PendingReconfiguration ||
-		b.state.Namespaces != previous.Namespaces ||
+		b.state.Namespaces != previous.Namespaces || b.state.Feeds != previous.Feeds ||
 		b.discard != nil || b.compactedPrefixes != nil || b.changesCursor || rows != nil && rows.deletedPrefixes != nil {
 		return false
 	}
@@ -43,10 +43,20 @@ func (b *Batch) addWritesTo(list *engine.WriteList) {
 	for key, pending := range b.view.pendingRows.listRows() {
 		b.memory.cacheUpdate.ChangeRow(key, pending)
 		list.AddWrite(getBufferGroup(key), key, b.encodeRowHeader(key, pending), pending.Value)
+		addExpiryRequest(list, b.fileRowRequest(key, pending))
 	}
 	b.memory.cacheUpdate.UpdateDeadRanges()
 	for key, encoded := range b.view.pendingRecords.listRecords() {
 		list.AddWrite(getBufferGroup(key), key, nil, encoded)
+		addExpiryRequest(list, b.fileRecordRequest(key, encoded))
+	}
+	b.fileDeletionRequests(func(key []byte) { addExpiryRequest(list, key) })
+}
+
+// addExpiryRequest takes a result of expiryQueue.fileRequest. Nothing looks a request up, so they all share one group.
+func addExpiryRequest(list *engine.WriteList, key []byte) {
+	if key != nil {
+		list.AddWrite(0, key, nil, expiryRequestValue)
 	}
 }
 
@@ -94,6 +104,8 @@ func (r *PendingRead) drainBuffers() (err error) {
 	for index := 0; index < len(r.steps) && err == nil; index++ {
 		if call := r.steps[index].call; call.Operation.Type == wire.OpLookup || call.Operation.Type == wire.OpListKeys {
 			err = call.Shard.buffer.Drain()
+		} else if call.Operation.Type == wire.OpReadChanges {
+			err = r.steps[index].drainChanges()
 		} else {
 			err = call.Shard.buffer.DrainGroup(call.Hash)
 		}

@@ -85,7 +85,7 @@ func (s *Snapshot) EstimateRemainingBytes() (sizeBytes uint64, err error) {
 		if index == 0 && s.position.nextKey != nil {
 			lower = s.position.nextKey
 		}
-		segmentBytes, err := s.store.db.EstimateDiskUsage(lower, upper)
+		segmentBytes, err := s.store.engine.EstimateDiskUsage(lower, upper)
 		if err != nil {
 			return 0, err
 		}
@@ -127,6 +127,10 @@ func addEntryToChecksum(digest *xxhash.Digest, key, value []byte) error {
 		value = header.Value[min(firstVersionOffset, len(header.Value)):]
 	case key[0] == tableRows:
 		value = layout.TrimChecksum(value)
+	case key[0] == tableChanges:
+		if _, err := decodeChangeRecord(key, value); err != nil {
+			return engine.MarkCorruption(fmt.Errorf("key=%x: %w", key, err))
+		}
 	default:
 		stored, err := decodeRecord(key, value)
 		if err != nil {
@@ -192,13 +196,10 @@ func (s *Snapshot) visitSegment(position *snapshotPosition, remainingBytes *int,
 			return err
 		}
 		*remainingBytes -= resultOverheadBytes + len(iterator.Key()) + len(value)
-		isDead := isDroppedKey(s.state, iterator.Key())
-		if current == rowSegment && !isDead {
+		isDead := isDroppedKey(s.state, iterator.Key()) || isExpiredChange(s.state, iterator.Key())
+		if !isDead && (current == rowSegment || current.table == tableKeyedOpaqueRecords) {
 			// A second fetch of the value would invalidate the first.
-			var stored layout.Row
-			if stored, err = decodeStoredRow(iterator.Key(), value); err == nil {
-				isDead, err = filter.isDead(iterator.Key(), stored)
-			}
+			_, _, isDead, err = filter.examineKey(iterator.Key(), value)
 		}
 		if err == nil && !isDead {
 			err = visit(iterator.Key(), value)

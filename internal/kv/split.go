@@ -20,6 +20,7 @@ func (b *Batch) Split(split *wire.Split, appliedIndex uint64) *Shard {
 	b.state.Shard.HashRange.Last = split.Child.HashRange.First - 1
 	b.state.Shard.Splits = append(b.state.Shard.Splits, split.CloneVT())
 
+	b.halveChangeSizes()
 	state := b.state.CloneVT()
 	state.Shard, state.AppliedIndex, state.AppliedTerm = split.Child.CloneVT(), appliedIndex, split.LogTerm
 	state.PendingReconfiguration = nil
@@ -91,7 +92,7 @@ func (e *SizeEstimator) EstimateBytes(part *wire.HashRange) (sizeBytes uint64, e
 	}
 	defer e.store.engine.Release()
 	for _, current := range e.segments {
-		segmentBytes, err := e.store.db.EstimateDiskUsage(current.getBounds(part))
+		segmentBytes, err := e.store.engine.EstimateDiskUsage(current.getBounds(part))
 		if err != nil {
 			return 0, err
 		}

@@ -140,6 +140,7 @@ func (m *ClusterConfig) CloneVT() *ClusterConfig {
 	r.Shards = m.Shards.CloneVT()
 	r.Access = m.Access.CloneVT()
 	r.DroppedNamespaces = m.DroppedNamespaces.CloneVT()
+	r.Feeds = m.Feeds.CloneVT()
 	if rhs := m.Namespaces; rhs != nil {
 		tmpContainer := make([]*Namespace, len(rhs))
 		for k, v := range rhs {
@@ -275,6 +276,24 @@ func (m *NamespaceChange_DropNamespaceId) CloneVT() isNamespaceChange_Action {
 	return r
 }
 
+func (m *NamespaceChange_EnableFeedNamespaceId) CloneVT() isNamespaceChange_Action {
+	if m == nil {
+		return (*NamespaceChange_EnableFeedNamespaceId)(nil)
+	}
+	r := new(NamespaceChange_EnableFeedNamespaceId)
+	r.EnableFeedNamespaceId = m.EnableFeedNamespaceId
+	return r
+}
+
+func (m *NamespaceChange_DisableFeedNamespaceId) CloneVT() isNamespaceChange_Action {
+	if m == nil {
+		return (*NamespaceChange_DisableFeedNamespaceId)(nil)
+	}
+	r := new(NamespaceChange_DisableFeedNamespaceId)
+	r.DisableFeedNamespaceId = m.DisableFeedNamespaceId
+	return r
+}
+
 func (m *ConnectionCaps) CloneVT() *ConnectionCaps {
 	if m == nil {
 		return (*ConnectionCaps)(nil)
@@ -399,6 +418,8 @@ func (m *Namespace) CloneVT() *Namespace {
 	r.Name = m.Name
 	r.Id = m.Id
 	r.ShardKey = m.ShardKey.CloneVT()
+	r.OpaqueIdRetentionHours = m.OpaqueIdRetentionHours
+	r.RejectsOpaqueIds = m.RejectsOpaqueIds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -658,6 +679,11 @@ func (m *NodeReport) CloneVT() *NodeReport {
 		copy(tmpContainer, rhs)
 		r.DrainedGatewayAddresses = tmpContainer
 	}
+	if rhs := m.RefusedShardIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RefusedShardIds = tmpContainer
+	}
 	if rhs := m.DiskGrowthBytes; rhs != nil {
 		tmpVal := *rhs
 		r.DiskGrowthBytes = &tmpVal
@@ -718,6 +744,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.Corrupt = m.Corrupt
 	r.Usage = m.Usage.CloneVT()
 	r.EntryVersion = m.EntryVersion
+	r.SnapshotLacksSpace = m.SnapshotLacksSpace
 	if rhs := m.AwaitedNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1724,6 +1751,9 @@ func (this *ClusterConfig) EqualVT(that *ClusterConfig) bool {
 			}
 		}
 	}
+	if !this.Feeds.EqualVT(that.Feeds) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1908,6 +1938,40 @@ func (this *NamespaceChange_DropNamespaceId) EqualVT(thatIface isNamespaceChange
 	return true
 }
 
+func (this *NamespaceChange_EnableFeedNamespaceId) EqualVT(thatIface isNamespaceChange_Action) bool {
+	that, ok := thatIface.(*NamespaceChange_EnableFeedNamespaceId)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.EnableFeedNamespaceId != that.EnableFeedNamespaceId {
+		return false
+	}
+	return true
+}
+
+func (this *NamespaceChange_DisableFeedNamespaceId) EqualVT(thatIface isNamespaceChange_Action) bool {
+	that, ok := thatIface.(*NamespaceChange_DisableFeedNamespaceId)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.DisableFeedNamespaceId != that.DisableFeedNamespaceId {
+		return false
+	}
+	return true
+}
+
 func (this *ConnectionCaps) EqualVT(that *ConnectionCaps) bool {
 	if this == that {
 		return true
@@ -2083,6 +2147,12 @@ func (this *Namespace) EqualVT(that *Namespace) bool {
 		return false
 	}
 	if !this.ShardKey.EqualVT(that.ShardKey) {
+		return false
+	}
+	if this.OpaqueIdRetentionHours != that.OpaqueIdRetentionHours {
+		return false
+	}
+	if this.RejectsOpaqueIds != that.RejectsOpaqueIds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2501,6 +2571,15 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 	if p, q := this.DiskGrowthBytes, that.DiskGrowthBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if len(this.RefusedShardIds) != len(that.RefusedShardIds) {
+		return false
+	}
+	for i, vx := range this.RefusedShardIds {
+		vy := that.RefusedShardIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2673,6 +2752,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		}
 	}
 	if this.EntryVersion != that.EntryVersion {
+		return false
+	}
+	if this.SnapshotLacksSpace != that.SnapshotLacksSpace {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4266,6 +4348,18 @@ func (m *ClusterConfig) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Feeds != nil {
+		size, err := m.Feeds.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x82
+	}
 	if len(m.Restores) > 0 {
 		for iNdEx := len(m.Restores) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Restores[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4592,6 +4686,34 @@ func (m *NamespaceChange_DropNamespaceId) MarshalToSizedBufferVT(dAtA []byte) (i
 	dAtA[i] = 0x20
 	return len(dAtA) - i, nil
 }
+func (m *NamespaceChange_EnableFeedNamespaceId) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *NamespaceChange_EnableFeedNamespaceId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnableFeedNamespaceId))
+	i--
+	dAtA[i] = 0x19
+	i--
+	dAtA[i] = 0x80
+	return len(dAtA) - i, nil
+}
+func (m *NamespaceChange_DisableFeedNamespaceId) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *NamespaceChange_DisableFeedNamespaceId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisableFeedNamespaceId))
+	i--
+	dAtA[i] = 0x19
+	i--
+	dAtA[i] = 0x88
+	return len(dAtA) - i, nil
+}
 func (m *ConnectionCaps) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4895,6 +5017,25 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RejectsOpaqueIds {
+		i--
+		if m.RejectsOpaqueIds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.OpaqueIdRetentionHours != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpaqueIdRetentionHours))
+		i--
+		dAtA[i] = 0x16
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.ShardKey != nil {
 		size, err := m.ShardKey.MarshalToSizedBufferVT(dAtA[:i])
@@ -5493,6 +5634,28 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RefusedShardIds) > 0 {
+		var pksize2 int
+		for _, num := range m.RefusedShardIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.RefusedShardIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.DiskGrowthBytes != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DiskGrowthBytes))
 		i--
@@ -5776,6 +5939,18 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SnapshotLacksSpace {
+		i--
+		if m.SnapshotLacksSpace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x17
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.EntryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntryVersion))
@@ -7975,6 +8150,10 @@ func (m *ClusterConfig) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Feeds != nil {
+		l = m.Feeds.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8078,6 +8257,24 @@ func (m *NamespaceChange_DropNamespaceId) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.DropNamespaceId))
+	return n
+}
+func (m *NamespaceChange_EnableFeedNamespaceId) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.EnableFeedNamespaceId))
+	return n
+}
+func (m *NamespaceChange_DisableFeedNamespaceId) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.DisableFeedNamespaceId))
 	return n
 }
 func (m *ConnectionCaps) SizeVT() (n int) {
@@ -8206,6 +8403,12 @@ func (m *Namespace) SizeVT() (n int) {
 	if m.ShardKey != nil {
 		l = m.ShardKey.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OpaqueIdRetentionHours != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpaqueIdRetentionHours))
+	}
+	if m.RejectsOpaqueIds {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8498,6 +8701,13 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.DiskGrowthBytes != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.DiskGrowthBytes))
 	}
+	if len(m.RefusedShardIds) > 0 {
+		l = 0
+		for _, e := range m.RefusedShardIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8627,6 +8837,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	}
 	if m.EntryVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EntryVersion))
+	}
+	if m.SnapshotLacksSpace {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10474,6 +10687,42 @@ func (m *ClusterConfig) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 400:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Feeds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Feeds == nil {
+				m.Feeds = &FeedSettings{}
+			}
+			if err := m.Feeds.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10922,6 +11171,46 @@ func (m *NamespaceChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Action = &NamespaceChange_DropNamespaceId{DropNamespaceId: v}
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnableFeedNamespaceId", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Action = &NamespaceChange_EnableFeedNamespaceId{EnableFeedNamespaceId: v}
+		case 401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisableFeedNamespaceId", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Action = &NamespaceChange_DisableFeedNamespaceId{DisableFeedNamespaceId: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11704,6 +11993,45 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpaqueIdRetentionHours", wireType)
+			}
+			m.OpaqueIdRetentionHours = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpaqueIdRetentionHours |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 361:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectsOpaqueIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RejectsOpaqueIds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13434,6 +13762,82 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DiskGrowthBytes = &v
+		case 381:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.RefusedShardIds = append(m.RefusedShardIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.RefusedShardIds) == 0 {
+					m.RefusedShardIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.RefusedShardIds = append(m.RefusedShardIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedShardIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14348,6 +14752,26 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 380:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotLacksSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SnapshotLacksSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19437,6 +19861,42 @@ func (m *ClusterConfig) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 400:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Feeds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Feeds == nil {
+				m.Feeds = &FeedSettings{}
+			}
+			if err := m.Feeds.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19885,6 +20345,46 @@ func (m *NamespaceChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Action = &NamespaceChange_DropNamespaceId{DropNamespaceId: v}
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnableFeedNamespaceId", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Action = &NamespaceChange_EnableFeedNamespaceId{EnableFeedNamespaceId: v}
+		case 401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisableFeedNamespaceId", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Action = &NamespaceChange_DisableFeedNamespaceId{DisableFeedNamespaceId: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20680,6 +21180,45 @@ func (m *Namespace) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 360:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpaqueIdRetentionHours", wireType)
+			}
+			m.OpaqueIdRetentionHours = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpaqueIdRetentionHours |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 361:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectsOpaqueIds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RejectsOpaqueIds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22434,6 +22973,82 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DiskGrowthBytes = &v
+		case 381:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.RefusedShardIds = append(m.RefusedShardIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.RefusedShardIds) == 0 {
+					m.RefusedShardIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.RefusedShardIds = append(m.RefusedShardIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedShardIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23348,6 +23963,26 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 380:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotLacksSpace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SnapshotLacksSpace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

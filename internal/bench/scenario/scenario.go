@@ -24,6 +24,7 @@ var kinds = map[string]func(context.Context, *environment) (report.Report, error
 	"capacity":    onKvgate(runCapacity),
 	"burst":       onKvgateThrough(runBurst, dialBurstStore),
 	"config-push": onKvgate(runConfigPush),
+	"feed":        onKvgate(runFeed),
 	"distributed": runDistributed,
 	"redis":       runRedis,
 	"peers":       runPeers,
@@ -31,6 +32,7 @@ var kinds = map[string]func(context.Context, *environment) (report.Report, error
 	"width":       runWidth,
 	"history":     onKvgate(recordHistory),
 	"failover":    onKvgate(runFailover),
+	"rebuild":     onKvgate(runRebuild),
 	"soak":        onKvgate(runSoak),
 }
 

@@ -66,6 +66,8 @@ type Options struct {
 	StallTimeout time.Duration
 	// RequestPool and ResponsePool bound the input and the output of all connections. nil means no limit.
 	RequestPool, ResponsePool *quota.Pool
+	// Changes is required for KVGATE.CHANGES.
+	Changes ChangeReader
 	// Version is kvgate's version, for INFO.
 	Version string
 	Logger  *slog.Logger
@@ -81,6 +83,7 @@ type Server struct {
 	cursors      cursorTable
 	fingerprints fingerprintTable
 	replies      replySchedule
+	resends      *resendGuard
 	scripts      *scriptrun.Cache
 	scheduler    *scriptrun.Scheduler
 	actions      *actionTable
@@ -95,11 +98,16 @@ type Server struct {
 	admission *admission.Controller
 	// waitingCount is the number of connections that wait for the executor.
 	waitingCount atomic.Int64
+	// changeWaiterCount is the number of connections that wait for a change.
+	changeWaiterCount atomic.Int64
 	// latestRoundCount is the number of rounds of the latest input of any connection.
 	latestRoundCount atomic.Int64
 
 	// isDrainOver is set drainTimeout after isStopping.
 	isStopping, isDrainOver atomic.Bool
+	// stopping ends with isStopping.
+	stopping   context.Context
+	signalStop context.CancelFunc
 
 	mutex     sync.Mutex
 	listeners []net.Listener
@@ -116,6 +124,8 @@ func NewServer(executor Executor, options Options) *Server {
 	s := &Server{executor: executor, limiter: connlimit.New(options.MaxConnections), options: options, startedAt: time.Now(), sessions: map[*session]struct{}{}}
 	s.admission, s.fingerprints = admission.New(admission.Config{}), newFingerprintTable()
 	s.actions, s.segmentMemory = newActionTable(), semaphore.NewWeighted(maxSegmentBytes)
+	s.resends = newResendGuard()
+	s.stopping, s.signalStop = context.WithCancel(context.Background())
 	s.splitMemory = semaphore.NewWeighted(maxSplitBytes)
 	s.scripts, s.segmentWorkers = scriptrun.NewCache(scriptCacheBytes), newWorkerPool()
 	s.scheduler = &scriptrun.Scheduler{
@@ -200,6 +210,7 @@ func (s *Server) stop(interrupt func(net.Conn)) {
 	s.segmentWorkers.stop()
 	s.mutex.Lock()
 	s.isStopping.Store(true)
+	s.signalStop()
 	listeners := s.listeners
 	connections := make([]net.Conn, 0, len(s.sessions))
 	for open := range s.sessions {
