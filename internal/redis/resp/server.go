@@ -96,8 +96,7 @@ type Server struct {
 	unresolvedBytes atomic.Int64
 	// admission watches how long clients wait for their replies.
 	admission *admission.Controller
-	// waitingCount is the number of connections that wait for the executor.
-	waitingCount atomic.Int64
+	window    *callWindow
 	// changeWaiterCount is the number of connections that wait for a change.
 	changeWaiterCount atomic.Int64
 	// latestRoundCount is the number of rounds of the latest input of any connection.
@@ -124,6 +123,7 @@ func NewServer(executor Executor, options Options) *Server {
 	s := &Server{executor: executor, limiter: connlimit.New(options.MaxConnections), options: options, startedAt: time.Now(), sessions: map[*session]struct{}{}}
 	s.admission, s.fingerprints = admission.New(admission.Config{}), newFingerprintTable()
 	s.actions, s.segmentMemory = newActionTable(), semaphore.NewWeighted(maxSegmentBytes)
+	s.window = newCallWindow()
 	s.resends = newResendGuard()
 	s.stopping, s.signalStop = context.WithCancel(context.Background())
 	s.splitMemory = semaphore.NewWeighted(maxSplitBytes)
