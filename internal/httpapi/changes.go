@@ -6,12 +6,13 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
 	// maxChangeCursorBytes leaves a request's headers room for a partition key and a token.
-	maxChangeCursorBytes = maxHeaderBytes * 3 / 4
+	maxChangeCursorBytes = connlimit.MaxHeaderBytes * 3 / 4
 	// waitingConnectionDivisor gives the part of MaxConnections in which requests may wait for a change.
 	waitingConnectionDivisor = 2
 	waitRetryAfter           = time.Second
@@ -131,7 +132,7 @@ func (e *exchange) readChanges(request *wire.ReadChangesRequest) (*wire.ReadChan
 	if request.WaitMs > 0 && request.Cursor != "" {
 		if isWaitRefused = !s.changeWaiters.TryAdd(e.tenant, s.options.MaxConnections/waitingConnectionDivisor); isWaitRefused {
 			request.WaitMs = 0
-			e.writer.Header()["Connection"] = connectionClose
+			e.isLast = true
 		} else {
 			defer s.changeWaiters.Remove(e.tenant)
 		}
