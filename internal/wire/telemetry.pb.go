@@ -23,6 +23,60 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// CallKind is what a call means for the gateway cache.
+type CallKind int32
+
+const (
+	// A call that the cache does not affect, or one whose partition has a cached prefix already.
+	CallKind_CALL_KIND_OTHER          CallKind = 0
+	CallKind_CALL_KIND_CACHEABLE_READ CallKind = 1
+	CallKind_CALL_KIND_WRITE          CallKind = 2
+	CallKind_CALL_KIND_WRITE_WITH_TTL CallKind = 3
+)
+
+// Enum value maps for CallKind.
+var (
+	CallKind_name = map[int32]string{
+		0: "CALL_KIND_OTHER",
+		1: "CALL_KIND_CACHEABLE_READ",
+		2: "CALL_KIND_WRITE",
+		3: "CALL_KIND_WRITE_WITH_TTL",
+	}
+	CallKind_value = map[string]int32{
+		"CALL_KIND_OTHER":          0,
+		"CALL_KIND_CACHEABLE_READ": 1,
+		"CALL_KIND_WRITE":          2,
+		"CALL_KIND_WRITE_WITH_TTL": 3,
+	}
+)
+
+func (x CallKind) Enum() *CallKind {
+	p := new(CallKind)
+	*p = x
+	return p
+}
+
+func (x CallKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CallKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_telemetry_proto_enumTypes[0].Descriptor()
+}
+
+func (CallKind) Type() protoreflect.EnumType {
+	return &file_internal_wire_telemetry_proto_enumTypes[0]
+}
+
+func (x CallKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CallKind.Descriptor instead.
+func (CallKind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_telemetry_proto_rawDescGZIP(), []int{0}
+}
+
 // TelemetryRequest also makes the gateway record for the next few seconds.
 type TelemetryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -340,9 +394,12 @@ type PartitionSample struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Namespace string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// The start of the partition key.
-	KeyPrefix     []byte `protobuf:"bytes,2,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
-	IsTruncated   bool   `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
-	Hash          uint64 `protobuf:"fixed64,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	KeyPrefix   []byte `protobuf:"bytes,2,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
+	IsTruncated bool   `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	Hash        uint64 `protobuf:"fixed64,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	// An earlier release sets neither of these. read_hash is equal for equal reads.
+	Kind          CallKind `protobuf:"varint,300,opt,name=kind,proto3,enum=kvgate.v1.CallKind" json:"kind,omitempty"`
+	ReadHash      uint64   `protobuf:"fixed64,301,opt,name=read_hash,json=readHash,proto3" json:"read_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +462,20 @@ func (x *PartitionSample) GetHash() uint64 {
 	return 0
 }
 
+func (x *PartitionSample) GetKind() CallKind {
+	if x != nil {
+		return x.Kind
+	}
+	return CallKind_CALL_KIND_OTHER
+}
+
+func (x *PartitionSample) GetReadHash() uint64 {
+	if x != nil {
+		return x.ReadHash
+	}
+	return 0
+}
+
 var File_internal_wire_telemetry_proto protoreflect.FileDescriptor
 
 const file_internal_wire_telemetry_proto_rawDesc = "" +
@@ -437,13 +508,20 @@ const file_internal_wire_telemetry_proto_rawDesc = "" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1d\n" +
 	"\n" +
 	"call_count\x18\x03 \x01(\x04R\tcallCount\x12!\n" +
-	"\fis_remainder\x18\x04 \x01(\bR\visRemainder\"\x85\x01\n" +
+	"\fis_remainder\x18\x04 \x01(\bR\visRemainder\"\xcd\x01\n" +
 	"\x0fPartitionSample\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1d\n" +
 	"\n" +
 	"key_prefix\x18\x02 \x01(\fR\tkeyPrefix\x12!\n" +
 	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12\x12\n" +
-	"\x04hash\x18\x04 \x01(\x06R\x04hashB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
+	"\x04hash\x18\x04 \x01(\x06R\x04hash\x12(\n" +
+	"\x04kind\x18\xac\x02 \x01(\x0e2\x13.kvgate.v1.CallKindR\x04kind\x12\x1c\n" +
+	"\tread_hash\x18\xad\x02 \x01(\x06R\breadHash*p\n" +
+	"\bCallKind\x12\x13\n" +
+	"\x0fCALL_KIND_OTHER\x10\x00\x12\x1c\n" +
+	"\x18CALL_KIND_CACHEABLE_READ\x10\x01\x12\x13\n" +
+	"\x0fCALL_KIND_WRITE\x10\x02\x12\x1c\n" +
+	"\x18CALL_KIND_WRITE_WITH_TTL\x10\x03B(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_telemetry_proto_rawDescOnce sync.Once
@@ -457,23 +535,26 @@ func file_internal_wire_telemetry_proto_rawDescGZIP() []byte {
 	return file_internal_wire_telemetry_proto_rawDescData
 }
 
+var file_internal_wire_telemetry_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_wire_telemetry_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_wire_telemetry_proto_goTypes = []any{
-	(*TelemetryRequest)(nil), // 0: kvgate.v1.TelemetryRequest
-	(*Telemetry)(nil),        // 1: kvgate.v1.Telemetry
-	(*ActionCount)(nil),      // 2: kvgate.v1.ActionCount
-	(*RefusalCount)(nil),     // 3: kvgate.v1.RefusalCount
-	(*PartitionSample)(nil),  // 4: kvgate.v1.PartitionSample
+	(CallKind)(0),            // 0: kvgate.v1.CallKind
+	(*TelemetryRequest)(nil), // 1: kvgate.v1.TelemetryRequest
+	(*Telemetry)(nil),        // 2: kvgate.v1.Telemetry
+	(*ActionCount)(nil),      // 3: kvgate.v1.ActionCount
+	(*RefusalCount)(nil),     // 4: kvgate.v1.RefusalCount
+	(*PartitionSample)(nil),  // 5: kvgate.v1.PartitionSample
 }
 var file_internal_wire_telemetry_proto_depIdxs = []int32{
-	3, // 0: kvgate.v1.Telemetry.refusals:type_name -> kvgate.v1.RefusalCount
-	4, // 1: kvgate.v1.Telemetry.partition_samples:type_name -> kvgate.v1.PartitionSample
-	2, // 2: kvgate.v1.Telemetry.actions:type_name -> kvgate.v1.ActionCount
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: kvgate.v1.Telemetry.refusals:type_name -> kvgate.v1.RefusalCount
+	5, // 1: kvgate.v1.Telemetry.partition_samples:type_name -> kvgate.v1.PartitionSample
+	3, // 2: kvgate.v1.Telemetry.actions:type_name -> kvgate.v1.ActionCount
+	0, // 3: kvgate.v1.PartitionSample.kind:type_name -> kvgate.v1.CallKind
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_telemetry_proto_init() }
@@ -486,13 +567,14 @@ func file_internal_wire_telemetry_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_telemetry_proto_rawDesc), len(file_internal_wire_telemetry_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_wire_telemetry_proto_goTypes,
 		DependencyIndexes: file_internal_wire_telemetry_proto_depIdxs,
+		EnumInfos:         file_internal_wire_telemetry_proto_enumTypes,
 		MessageInfos:      file_internal_wire_telemetry_proto_msgTypes,
 	}.Build()
 	File_internal_wire_telemetry_proto = out.File

@@ -142,6 +142,8 @@ func (m *PartitionSample) CloneVT() *PartitionSample {
 	r.Namespace = m.Namespace
 	r.IsTruncated = m.IsTruncated
 	r.Hash = m.Hash
+	r.Kind = m.Kind
+	r.ReadHash = m.ReadHash
 	if rhs := m.KeyPrefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -343,6 +345,12 @@ func (this *PartitionSample) EqualVT(that *PartitionSample) bool {
 		return false
 	}
 	if this.Hash != that.Hash {
+		return false
+	}
+	if this.Kind != that.Kind {
+		return false
+	}
+	if this.ReadHash != that.ReadHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -664,6 +672,21 @@ func (m *PartitionSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReadHash))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe9
+	}
+	if m.Kind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Kind))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Hash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Hash))
@@ -829,6 +852,12 @@ func (m *PartitionSample) SizeVT() (n int) {
 	}
 	if m.Hash != 0 {
 		n += 9
+	}
+	if m.Kind != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Kind))
+	}
+	if m.ReadHash != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1670,6 +1699,35 @@ func (m *PartitionSample) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Hash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kind", wireType)
+			}
+			m.Kind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Kind |= CallKind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 301:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadHash", wireType)
+			}
+			m.ReadHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -2528,6 +2586,35 @@ func (m *PartitionSample) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Hash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Kind", wireType)
+			}
+			m.Kind = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Kind |= CallKind(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 301:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadHash", wireType)
+			}
+			m.ReadHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReadHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
