@@ -28,8 +28,9 @@ type snapshot struct {
 	Cluster     *clusterSummary  `json:"cluster"`
 	StatusError string           `json:"status_error"`
 	// StatusTimeMs is when Cluster was fetched, or 0.
-	StatusTimeMs int64           `json:"status_time_ms"`
-	Actions      []tenantActions `json:"actions"`
+	StatusTimeMs  int64             `json:"status_time_ms"`
+	Actions       []tenantActions   `json:"actions"`
+	CachePrefixes []suggestedPrefix `json:"cache_prefixes"`
 }
 
 // gatewayColumns has parallel slices, which take a third of the bytes of one object per gateway.
@@ -43,6 +44,7 @@ func newSnapshot(now time.Time, cluster *clusterState, reports []*wire.Telemetry
 	s := &snapshot{
 		TimeMs: now.UnixMilli(), Cluster: cluster.summary, StatusError: cluster.failure, StatusTimeMs: cluster.fetchedAtMs,
 		Actions: recent.listActions(), Refusals: recent.listRefusals(), Partitions: recent.listHotPartitions(cluster.status),
+		CachePrefixes: recent.suggestPrefixes(),
 		Gateways: gatewayColumns{
 			Addresses:   append([]string{}, cluster.status.GetGatewayAddresses()...),
 			Concurrency: make([]float64, len(reports)), QueueDelayMs: make([]float64, len(reports)),

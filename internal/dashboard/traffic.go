@@ -27,6 +27,7 @@ type trafficRound struct {
 	refusals   map[refusalKey]float64
 	partitions map[partitionKey]partitionEstimate
 	actions    map[tenantKey]actionRates
+	prefixes   map[prefixKey]*prefixTraffic
 }
 
 type refusalKey struct {
@@ -70,6 +71,7 @@ type hotPartition struct {
 
 func (t *recentTraffic) addRound(reports []*wire.Telemetry) {
 	round := trafficRound{refusals: map[refusalKey]float64{}, partitions: map[partitionKey]partitionEstimate{}, actions: sumActionRates(reports)}
+	round.prefixes = sumPrefixTraffic(reports)
 	for _, report := range reports {
 		for _, refusal := range report.GetRefusals() {
 			round.refusals[refusalKey{tenantKey{string(refusal.Tenant), refusal.IsRemainder}, refusal.Cause}] += computeRate(report, refusal.CallCount)

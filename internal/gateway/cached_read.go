@@ -81,7 +81,7 @@ func (e *execution) listCacheableReadsLocked() (reads []rowcache.Read) {
 	for index := range e.request.Operations {
 		switch task := &e.tasks[index]; {
 		case task.state == readplan.TaskFinished || !e.namespace.IsCached(task.operation.PartitionKey):
-		case rowcache.IsCacheableRead(task.operation):
+		case task.operation.IsCacheableRead():
 			if reads == nil {
 				reads = cachedReadPool.Allocate(e.resources.arena, len(e.request.Operations)-index)[:0]
 			}

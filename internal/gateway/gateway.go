@@ -156,6 +156,9 @@ func New(config Config) (*Gateway, error) {
 	g.startedAt, g.hotPartitions.policy = time.Now(), config.Reads.HotPartitions
 	g.view.Store(newView(&membership{}, topology.NewRoutingTable()))
 	g.cache = rowcache.New(cmp.Or(config.CacheBytes, DefaultCacheBytes))
+	g.telemetry.IsCached = func(namespace string, partitionKey []byte) bool {
+		return g.view.Load().settings.namespaces[namespace].IsCached(partitionKey)
+	}
 	g.metrics = newMetrics(g)
 	if err := g.metrics.register(config.Registerer); err != nil {
 		return nil, err

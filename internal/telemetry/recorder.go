@@ -33,6 +33,9 @@ const (
 
 // Recorder is safe for concurrent use. Its zero value is ready and does not record.
 type Recorder struct {
+	// IsCached, if set, reports whether the partition has a cached prefix. It must not change once the Recorder is in use.
+	IsCached func(namespace string, partitionKey []byte) bool
+
 	isRecording atomic.Bool
 
 	mutex     sync.Mutex
@@ -72,7 +75,7 @@ func (r *Recorder) RecordArrival(now time.Time, request *wire.Request, callCount
 		r.current.requestCount++
 		r.current.callCount += callCount
 		r.current.queueDelay += queueDelay
-		r.current.partitions.sampleOperations(request)
+		r.current.partitions.sampleOperations(request, r.IsCached)
 	}
 }
 

@@ -24,11 +24,15 @@ type reservoir struct {
 	logWeight            float64
 }
 
-func (r *reservoir) sampleOperations(request *wire.Request) {
+func (r *reservoir) sampleOperations(request *wire.Request, isCached func(namespace string, partitionKey []byte) bool) {
 	firstIndex := r.callCount
 	r.callCount += len(request.Operations)
 	for r.nextIndex < r.callCount {
-		sample := newSample(request.Namespace, request.Operations[r.nextIndex-firstIndex].PartitionKey)
+		operation := request.Operations[r.nextIndex-firstIndex]
+		sample := newSample(request.Namespace, operation.PartitionKey)
+		if isCached == nil || !isCached(request.Namespace, operation.PartitionKey) {
+			classifyCall(sample, operation)
+		}
 		if len(r.samples) < MaxSampleCount {
 			r.samples = append(r.samples, sample)
 		} else {
@@ -46,6 +50,20 @@ func (r *reservoir) sampleOperations(request *wire.Request) {
 func (r *reservoir) shuffleSamples() []*wire.PartitionSample {
 	rand.Shuffle(len(r.samples), func(i, j int) { r.samples[i], r.samples[j] = r.samples[j], r.samples[i] })
 	return r.samples
+}
+
+func classifyCall(sample *wire.PartitionSample, operation *wire.Operation) {
+	// The request has not been validated, so only a bounded part of it is hashed.
+	hashStart := func(field []byte) uint64 { return wire.HashKey(field[:min(len(field), wire.MaxKeyBytes)]) }
+	switch {
+	case operation.IsCacheableRead():
+		sample.Kind = wire.CallKind_CALL_KIND_CACHEABLE_READ
+		sample.ReadHash = sample.Hash + 3*hashStart(operation.SortKey) + 5*hashStart(operation.Value)
+	case operation.SetsTTL():
+		sample.Kind = wire.CallKind_CALL_KIND_WRITE_WITH_TTL
+	case operation.IsWrite():
+		sample.Kind = wire.CallKind_CALL_KIND_WRITE
+	}
 }
 
 func newSample(namespace string, key []byte) *wire.PartitionSample {

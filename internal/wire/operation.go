@@ -42,6 +42,13 @@ func (x *Operation) AddsData() bool {
 		slices.ContainsFunc(x.GetOptions().GetOperations(), (*Operation).AddsData)
 }
 
+// SetsTTL reports whether the operation may start a TTL.
+func (x *Operation) SetsTTL() bool {
+	options := x.GetOptions()
+	return options.GetTtlMs() != 0 || options.GetInitialTtlMs() != 0 || x.HasRedisFlag(RedisSetsTTL) ||
+		slices.ContainsFunc(options.GetOperations(), (*Operation).SetsTTL)
+}
+
 // isRestoreLoad reports whether the operation is the kind of restore step that stores entries. Full disks must
 // not refuse the others, which discard or unlock what is loaded.
 func (x *Operation) isRestoreLoad() bool {

@@ -25,6 +25,8 @@ type steadyReport struct {
 	ClientRequestsPerAction  report.Figure `json:"client_requests_per_action"`
 	ProbeFramesPerAction     report.Figure `json:"probe_frames_per_action"`
 	HeartbeatFramesPerSecond report.Figure `json:"heartbeat_frames_per_second"`
+	// CacheHitRatio is NaN without a read of a cached prefix.
+	CacheHitRatio report.Figure `json:"cache_hit_ratio"`
 }
 
 // ListRows implements report.Report.
@@ -33,13 +35,20 @@ func (r *steadyReport) ListRows() []report.Row {
 	index := slices.IndexFunc(rows, func(row report.Row) bool { return row.Label == report.FramesPerActionLabel })
 	rows[index].Value += ", with " + r.ClientRequestsPerAction.String() + " client requests; besides " + r.ProbeFramesPerAction.String() +
 		" of probes, and " + r.HeartbeatFramesPerSecond.String() + " of heartbeats per second"
+	if !math.IsNaN(float64(r.CacheHitRatio)) {
+		rows = slices.Insert(rows, index+1, report.Row{Label: "cache hit ratio", Value: r.CacheHitRatio.String()})
+	}
 	return rows
 }
+
+var cacheOutcomes = [...]string{"hit", "miss", "invalidated", "unvalidated"}
 
 // A frameSample has the sums of the servers' counters. They are NaN if a server has not reported one.
 type frameSample struct {
 	takenAt time.Time
 	counts  [transport.FrameClassCount]float64
+	// cacheReadCounts is parallel to cacheOutcomes.
+	cacheReadCounts [len(cacheOutcomes)]float64
 }
 
 // A frameMeter counts the frames of all gateways and storage nodes.
@@ -83,6 +92,10 @@ func (m *frameMeter) takeSample(ctx context.Context, delay time.Duration) frameS
 				}
 				sample.counts[class] += count
 			}
+			for index, outcome := range cacheOutcomes {
+				count, _ := findCounter(body, `kvgate_gateway_cache_reads_total{outcome="`+outcome+`"}`)
+				sample.cacheReadCounts[index] += count
+			}
 		})
 	}
 	scrapes.Wait()
@@ -94,6 +107,7 @@ func (m *frameMeter) finishReport(ctx context.Context, result *steadyReport) {
 	unmeasured := report.Figure(math.NaN())
 	result.ClientRequestsPerAction = result.FramesPerAction
 	result.FramesPerAction, result.ProbeFramesPerAction, result.HeartbeatFramesPerSecond = unmeasured, unmeasured, unmeasured
+	result.CacheHitRatio = unmeasured
 	if m.monitor == nil {
 		return
 	}
@@ -107,6 +121,11 @@ func (m *frameMeter) finishReport(ctx context.Context, result *steadyReport) {
 		idleCount := computeIdleRate(class) * end.takenAt.Sub(m.start.takenAt).Seconds()
 		return report.Figure((end.counts[class] - m.start.counts[class] - idleCount) / float64(result.Succeeded))
 	}
+	var cacheReadCount float64
+	for index := range cacheOutcomes {
+		cacheReadCount += end.cacheReadCounts[index] - m.start.cacheReadCounts[index]
+	}
+	result.CacheHitRatio = report.Figure((end.cacheReadCounts[0] - m.start.cacheReadCounts[0]) / cacheReadCount)
 	result.FramesPerAction = computePerAction(transport.FramesData)
 	result.ProbeFramesPerAction = computePerAction(transport.FramesProbe)
 	result.HeartbeatFramesPerSecond = report.Figure(computeIdleRate(transport.FramesHeartbeat))

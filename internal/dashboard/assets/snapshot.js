@@ -16,12 +16,15 @@
  * @property {string} status_error
  * @property {number} status_time_ms
  * @property {TenantActions[]} actions
+ * @property {SuggestedPrefix[]} cache_prefixes
  *
  * @typedef {{tenant: string, is_remainder: boolean, per_second: number, causes: Record<string, number>}} TenantRefusals
  * @typedef {{tenant: string, is_remainder: boolean, started_per_second: number,
  *   refused_per_second: number}} TenantActions
  * @typedef {{namespace: string, key: string, is_truncated: boolean, calls_per_second: number, share: number,
  *   shard_id: number, leader: string}} HotPartition
+ * @typedef {{namespace: string, prefix: string, reads_per_second: number, writes_per_second: number,
+ *   share: number}} SuggestedPrefix
  * @typedef {{name: string, zone: string, address: string, state: string, live: boolean, condition: string,
  *   replica_count: number, leader_count: number, learner_count: number, disk_free_bytes: number}} StorageNode
  *

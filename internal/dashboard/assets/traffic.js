@@ -56,6 +56,13 @@ export function renderTraffic(snapshot, history) {
     { title: "Shard", kind: "number", render: (row) => `${row.shard_id}` },
     { title: "Leader", render: (row) => row.leader || "–" },
   ]);
+  renderTable("cache-prefixes", snapshot.cache_prefixes, describeEmpty("No further prefix is worth caching."), [
+    { title: "Prefix", kind: "text", render: (row) => renderName(row.prefix) },
+    { title: "Reads/s", kind: "number", render: (row) => formatNumber(row.reads_per_second) },
+    { title: "Writes/s", kind: "number", render: (row) => formatNumber(row.writes_per_second) },
+    { title: "Share", kind: "number", render: (row) => formatPercent(row.share) },
+    { title: "Namespace", render: (row) => renderName(row.namespace) },
+  ]);
 }
 
 /** @param {Sample} sample */

@@ -6,7 +6,7 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// Read is a get or a Redis read of a declared partition.
+// Read is an operation on a declared partition for which IsCacheableRead is true.
 type Read struct {
 	Operation   *wire.Operation
 	RoutingHash uint64
@@ -29,12 +29,6 @@ type Lookup struct {
 	// generation is that of the cache at LookUp, and nodeIDs are the nodes that it has caught up with since.
 	generation uint64
 	nodeIDs    []uint64
-}
-
-// IsCacheableRead reports whether operation can be a Read. A fingerprint is local to a leader's process.
-func IsCacheableRead(operation *wire.Operation) bool {
-	needsLeader := operation.HasRedisFlag(wire.RedisFingerprint) || operation.HasRedisFlag(wire.RedisConditional)
-	return operation.Type == wire.OpGet || operation.Type == wire.OpRedisRead && !needsLeader
 }
 
 func (l *Lookup) getPartition(read *Read) Partition {

@@ -184,13 +184,6 @@ func newAmbiguousTimeRefusal() *wire.Result {
 		"a TTL cannot start: the shard has two live replicas and their clocks differ by more than "+peer.MaxClockDifference.String())
 }
 
-func setsTTL(operations []*wire.Operation) bool {
-	return slices.ContainsFunc(operations, func(operation *wire.Operation) bool {
-		options := operation.GetOptions()
-		return options.GetTtlMs() != 0 || options.GetInitialTtlMs() != 0 || operation.HasRedisFlag(wire.RedisSetsTTL) || setsTTL(options.GetOperations())
-	})
-}
-
 func (r *Replica) propose(current *Leadership, next *proposal) {
 	if !r.completeCommand(current, next) {
 		return

@@ -17,7 +17,7 @@ func TestOnlyWritesAndLookupsKeepRequestIDsInTheLog(t *testing.T) {
 }
 
 func TestInitialTTLNeedsReliableTime(t *testing.T) {
-	if !setsTTL([]*wire.Operation{{Type: wire.OpIncrement, Options: &wire.OperationOptions{InitialTtlMs: 1}}}) {
+	if !(&wire.Operation{Type: wire.OpIncrement, Options: &wire.OperationOptions{InitialTtlMs: 1}}).SetsTTL() {
 		t.Error("an increment with initial_ttl does not count as setting a TTL")
 	}
 }
