@@ -12,7 +12,8 @@ func (m *model) expandLog(s *state, emit emitter) {
 		if s.remaining.nodeRestarts > 0 {
 			next = *s
 			next.remaining.nodeRestarts--
-			if next.nodePositions[node] = s.committedCount; m.mutation == restartAtStaleHead {
+			next.nodePositions[node] = s.committedCount
+			if m.mutation == restartAtStaleHead {
 				next.nodePositions[node] = 0
 			}
 			next.acknowledgedPositions[node] = max(s.acknowledgedPositions[node], next.nodePositions[node])
@@ -46,14 +47,16 @@ func (m *model) expandLogElection(s *state, emit emitter) {
 		}
 		next = *s
 		next.remaining.logElections--
-		next.inheritedPosition, next.acknowledgedPositions, next.recordCount = position, s.nodePositions, s.committedCount
+		next.inheritedPosition = position
+		next.acknowledgedPositions = s.nodePositions
+		next.recordCount = s.committedCount
 		clear(next.records[next.recordCount:])
 		for id := range next.writers {
 			if w := &next.writers[id]; w.phase == writerRecorded && w.recordIndex > next.recordCount {
-				w.phase, w.recordIndex = writerMarked, 0
+				w.phase = writerMarked
+				w.recordIndex = 0
 			}
 		}
 		emit(&next, "log elects a leader with %d records and effective position %d", int(next.recordCount), int(position))
 	}
 }
-

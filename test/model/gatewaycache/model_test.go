@@ -110,7 +110,7 @@ type scope struct {
 	maxRecordCount                                 uint8
 	initialMembers                                 uint8
 	budget                                         budget
-	startsWithoutGrant, publishesValues bool
+	startsWithoutGrant, publishesValues            bool
 	// hasSeparateSamples turns off both reductions. The first is that both nodes sample their positions when the
 	// read starts, because a later sample only requires more records. The second is usesSymmetry.
 	hasSeparateSamples bool
@@ -129,7 +129,8 @@ type model struct {
 type emitter func(next *state, action string, first, second int)
 
 func (m *model) buildInitialState() (initial state) {
-	initial.remaining, initial.leaders[0].isGranted = m.budget, !m.startsWithoutGrant
+	initial.remaining = m.budget
+	initial.leaders[0].isGranted = !m.startsWithoutGrant
 	return initial
 }
 
@@ -162,7 +163,7 @@ func (m *model) isAcknowledged(s *state, index uint8) bool {
 			lagging |= 1 << node
 		}
 	}
-	return !containsPair(lagging&members)
+	return !containsPair(lagging & members)
 }
 
 func (m *model) isEffective(s *state, index uint8) bool {
@@ -184,7 +185,8 @@ func (m *model) isEffective(s *state, index uint8) bool {
 
 func (m *model) appendRecord(s *state, added record) {
 	s.records[s.recordCount] = added
-	if s.recordCount++; m.mutation != pushUncommittedRecords {
+	s.recordCount++
+	if m.mutation != pushUncommittedRecords {
 		s.committedCount = s.recordCount
 	}
 }
@@ -232,4 +234,3 @@ func (m *model) expandState(s *state, emit emitter) {
 
 // next is the scratch successor. An emitter copies it.
 var next state
-

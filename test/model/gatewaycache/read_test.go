@@ -1,8 +1,8 @@
 package gatewaycache
 
 import (
-"fmt"
-"math/bits"
+	"fmt"
+	"math/bits"
 )
 
 func (g *gateway) evictKeys(keyMask uint8) {
@@ -27,7 +27,8 @@ func (m *model) expandGateway(s *state, id int, emit emitter) {
 		next = *s
 		switch applied := s.records[position]; applied.kind {
 		case recordInvalidation:
-			if g.evictKeys(applied.mask); applied.mask>>g.fill.key&1 != 0 && m.mutation != storeInvalidatedFill {
+			g.evictKeys(applied.mask)
+			if applied.mask>>g.fill.key&1 != 0 && m.mutation != storeInvalidatedFill {
 				g.fill = fill{}
 			}
 		case recordValue:
@@ -59,7 +60,7 @@ func (m *model) expandGateway(s *state, id int, emit emitter) {
 
 func (m *model) isCacheable(s *state, term, key uint8) bool {
 	return (s.leaders[term].isGranted || m.mutation == fillWithoutGrant) &&
-(!isMarked(s, term, 1<<key, -1) || m.mutation == fillUnderMark)
+		(!isMarked(s, term, 1<<key, -1) || m.mutation == fillUnderMark)
 }
 
 // expandFill models the check of the marks and the read of the row as two steps.
@@ -84,7 +85,8 @@ func (m *model) expandFill(s *state, id int, emit emitter) {
 			isCurrent := version == s.leaders[s.term].versions[current.key]
 			isProven := term >= current.term || m.mutation == fillWithTouchIndexProof && isCurrent
 			next = *s
-			g.fill.phase, g.fill.term = fillFirstStepDone, term
+			g.fill.phase = fillFirstStepDone
+			g.fill.term = term
 			if isProven && m.mutation == checkMarksAfterRead {
 				g.fill.version = version
 				emit(&next, "leader of term %d reads version %d", int(term), int(version))
@@ -94,7 +96,9 @@ func (m *model) expandFill(s *state, id int, emit emitter) {
 		}
 	case fillFirstStepDone:
 		next = *s
-		if g.fill.phase, g.fill.term = fillAnswered, 0; m.mutation != checkMarksAfterRead {
+		g.fill.phase = fillAnswered
+		g.fill.term = 0
+		if m.mutation != checkMarksAfterRead {
 			g.fill.version = s.leaders[current.term].versions[current.key]
 			emit(&next, "leader of term %d reads version %d", int(current.term), int(g.fill.version))
 		} else if m.isCacheable(s, current.term, current.key) {
@@ -115,11 +119,13 @@ func (m *model) expandRead(s *state, id int, emit emitter) {
 	if !current.isStarted && (s.lastVersion > 0 || m.keyCount == 2) {
 		for nodeMask := range uint8(1 << m.nodeCount) {
 			if m.hasSeparateSamples && nodeMask != 0 || !m.hasSeparateSamples && bits.OnesCount8(nodeMask) != 2 ||
-m.usesSymmetry() && nodeMask != 0b011 {
+				m.usesSymmetry() && nodeMask != 0b011 {
 				continue
 			}
 			next = *s
-			if r.isStarted, r.startVersion = true, s.lastVersion; m.mutation == checkPairAtStart {
+			r.isStarted = true
+			r.startVersion = s.lastVersion
+			if m.mutation == checkPairAtStart {
 				r.startPosition = s.gateways[id].position
 			}
 			if cache := s.gateways[id].cache; m.keyCount == 2 && cache[0] != 0 && cache[1] != 0 {
@@ -127,11 +133,12 @@ m.usesSymmetry() && nodeMask != 0b011 {
 			}
 			for node := range m.nodeCount {
 				if nodeMask>>node&1 != 0 {
-					r.nodeMask, r.requiredPosition = nodeMask, max(r.requiredPosition, s.nodePositions[node])
+					r.nodeMask = nodeMask
+					r.requiredPosition = max(r.requiredPosition, s.nodePositions[node])
 				}
 			}
 			emit(&next, "a read starts, with samples of node_mask=%04b that require position %d",
-int(r.nodeMask), int(r.requiredPosition))
+				int(r.nodeMask), int(r.requiredPosition))
 		}
 	}
 	if bits.OnesCount8(current.nodeMask) == 2 || !current.isStarted && m.mutation != reuseEarlierResponse {
@@ -184,7 +191,7 @@ func (m *model) findViolation(s *state) (violation string, isHit bool) {
 		for key := range m.keyCount {
 			if expected := getVersionAt(s, key, g.read.startVersion); g.cache[key] != 0 && g.cache[key]-1 < expected {
 				return fmt.Sprintf("gateway %d returns version %d of key %d, expected at least %d",
-id, g.cache[key]-1, key, expected), true
+					id, g.cache[key]-1, key, expected), true
 			}
 		}
 		if g.read.earlyKeyMask == 0b11 || m.mutation == combineLaterEntries && g.cache[0] != 0 && g.cache[1] != 0 {
@@ -194,7 +201,7 @@ id, g.cache[key]-1, key, expected), true
 			}
 			if !isAtomic {
 				return fmt.Sprintf("gateway %d returns versions %d and %d, which were never current together",
-id, g.cache[0]-1, g.cache[1]-1), true
+					id, g.cache[0]-1, g.cache[1]-1), true
 			}
 		}
 	}

@@ -3,7 +3,7 @@ package gatewaycache
 import (
 	"flag"
 	"runtime/debug"
-"slices"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -46,60 +46,60 @@ const (
 
 var scopes = []scope{
 	{
-name: "unreduced", hasSeparateSamples: true, nodeCount: 3, gatewayCount: 1, keyCount: 1, writerCount: 1, maxRecordCount: 3,
-initialMembers: 0b0111, publishesValues: true,
-budget: budget{writes: 2, homeElections: 1, membershipChanges: 1},
-},
+		name: "unreduced", hasSeparateSamples: true, nodeCount: 3, gatewayCount: 1, keyCount: 1, writerCount: 1, maxRecordCount: 3,
+		initialMembers: 0b0111, publishesValues: true,
+		budget: budget{writes: 2, homeElections: 1, membershipChanges: 1},
+	},
 	{
-name: "elections", nodeCount: 3, gatewayCount: 1, keyCount: 1, writerCount: 2, maxRecordCount: 4,
-initialMembers: 0b0111, publishesValues: true,
-budget: budget{writes: 2, homeElections: 2},
-},
+		name: "elections", nodeCount: 3, gatewayCount: 1, keyCount: 1, writerCount: 2, maxRecordCount: 4,
+		initialMembers: 0b0111, publishesValues: true,
+		budget: budget{writes: 2, homeElections: 2},
+	},
 	{
-name: "grants", nodeCount: 3, gatewayCount: 1, keyCount: 1, writerCount: 2, maxRecordCount: 3,
-initialMembers: 0b0111, publishesValues: true, startsWithoutGrant: true,
-budget: budget{writes: 2, grants: 2, withdrawals: 1, homeElections: 1},
-},
+		name: "grants", nodeCount: 3, gatewayCount: 1, keyCount: 1, writerCount: 2, maxRecordCount: 3,
+		initialMembers: 0b0111, publishesValues: true, startsWithoutGrant: true,
+		budget: budget{writes: 2, grants: 2, withdrawals: 1, homeElections: 1},
+	},
 	{
-name: "two_keys", nodeCount: 3, gatewayCount: 1, keyCount: 2, writerCount: 2, maxRecordCount: 4,
-initialMembers: 0b0111, publishesValues: true,
-budget: budget{writes: 2, gapCount: 1},
-},
+		name: "two_keys", nodeCount: 3, gatewayCount: 1, keyCount: 2, writerCount: 2, maxRecordCount: 4,
+		initialMembers: 0b0111, publishesValues: true,
+		budget: budget{writes: 2, gapCount: 1},
+	},
 	{
-name: "two_keys_election", nodeCount: 3, gatewayCount: 1, keyCount: 2, writerCount: 2, maxRecordCount: 4,
-initialMembers: 0b0111, publishesValues: true,
-budget: budget{writes: 2, homeElections: 1},
-},
+		name: "two_keys_election", nodeCount: 3, gatewayCount: 1, keyCount: 2, writerCount: 2, maxRecordCount: 4,
+		initialMembers: 0b0111, publishesValues: true,
+		budget: budget{writes: 2, homeElections: 1},
+	},
 	{
-name: "three_writes", nodeCount: 3, gatewayCount: 1, keyCount: 1, writerCount: 2, maxRecordCount: 5,
-initialMembers: 0b0111, publishesValues: true,
-budget: budget{writes: 3, homeElections: 1},
-},
+		name: "three_writes", nodeCount: 3, gatewayCount: 1, keyCount: 1, writerCount: 2, maxRecordCount: 5,
+		initialMembers: 0b0111, publishesValues: true,
+		budget: budget{writes: 3, homeElections: 1},
+	},
 	{
-name: "membership", nodeCount: 4, gatewayCount: 1, keyCount: 1, writerCount: 1, maxRecordCount: 3,
-initialMembers: 0b0111,
-budget: budget{writes: 1, membershipChanges: 2},
-},
+		name: "membership", nodeCount: 4, gatewayCount: 1, keyCount: 1, writerCount: 1, maxRecordCount: 3,
+		initialMembers: 0b0111,
+		budget:         budget{writes: 1, membershipChanges: 2},
+	},
 	{
-name: "removals", nodeCount: 4, gatewayCount: 1, keyCount: 1, writerCount: 1, maxRecordCount: 3,
-initialMembers: 0b1111,
-budget: budget{writes: 1, membershipChanges: 2},
-},
+		name: "removals", nodeCount: 4, gatewayCount: 1, keyCount: 1, writerCount: 1, maxRecordCount: 3,
+		initialMembers: 0b1111,
+		budget:         budget{writes: 1, membershipChanges: 2},
+	},
 	{
-name: "restarts", nodeCount: 4, gatewayCount: 1, keyCount: 1, writerCount: 1, maxRecordCount: 3,
-initialMembers: 0b1111, publishesValues: true,
-budget: budget{writes: 1, membershipChanges: 1, logElections: 1, nodeRestarts: 1, gatewayRestarts: 1, gapCount: 1},
-},
+		name: "restarts", nodeCount: 4, gatewayCount: 1, keyCount: 1, writerCount: 1, maxRecordCount: 3,
+		initialMembers: 0b1111, publishesValues: true,
+		budget: budget{writes: 1, membershipChanges: 1, logElections: 1, nodeRestarts: 1, gatewayRestarts: 1, gapCount: 1},
+	},
 	{
-name: "two_gateways", nodeCount: 3, gatewayCount: 2, keyCount: 1, writerCount: 1, maxRecordCount: 2,
-initialMembers: 0b0111, publishesValues: true,
-budget: budget{writes: 2, homeElections: 1},
-},
+		name: "two_gateways", nodeCount: 3, gatewayCount: 2, keyCount: 1, writerCount: 1, maxRecordCount: 2,
+		initialMembers: 0b0111, publishesValues: true,
+		budget: budget{writes: 2, homeElections: 1},
+	},
 	{
-name: "combined", nodeCount: 3, gatewayCount: 1, keyCount: 1, writerCount: 1, maxRecordCount: 3,
-initialMembers: 0b0111, publishesValues: true,
-budget: budget{writes: 1, withdrawals: 1, homeElections: 1, logElections: 1, nodeRestarts: 1, membershipChanges: 1},
-},
+		name: "combined", nodeCount: 3, gatewayCount: 1, keyCount: 1, writerCount: 1, maxRecordCount: 3,
+		initialMembers: 0b0111, publishesValues: true,
+		budget: budget{writes: 1, withdrawals: 1, homeElections: 1, logElections: 1, nodeRestarts: 1, membershipChanges: 1},
+	},
 }
 
 var mutationCases = []struct {

@@ -18,7 +18,8 @@ type hashSet struct {
 func (h *hashSet) addState(s *state) (isNew bool) {
 	if h.count*3 >= len(h.slots)*2 {
 		previous := h.slots
-		h.slots, h.count = make([]uint64, max(2*len(previous), 1024)), 0
+		h.slots = make([]uint64, max(2*len(previous), 1024))
+		h.count = 0
 		for _, hash := range previous {
 			if hash != 0 {
 				h.addHash(hash)
@@ -57,12 +58,16 @@ func (m *model) searchStates() (result searchResult) {
 	var parent uint32
 	var ordinal uint8
 	visitState := func(next *state, _ string, _, _ int) {
-		if ordinal++; result.violation != "" || !visited.addState(next) {
+		ordinal++
+		if result.violation != "" || !visited.addState(next) {
 			return
 		}
-		successors, parents, ordinals = append(successors, *next), append(parents, parent), append(ordinals, ordinal)
+		successors = append(successors, *next)
+		parents = append(parents, parent)
+		ordinals = append(ordinals, ordinal)
 		var isHit bool
-		if result.violation, isHit = m.findViolation(next); isHit {
+		result.violation, isHit = m.findViolation(next)
+		if isHit {
 			result.hitStateCount++
 		}
 	}
@@ -74,7 +79,9 @@ func (m *model) searchStates() (result searchResult) {
 		}
 		frontier, successors = successors, frontier[:0]
 	}
-	if result.stateCount, result.isComplete = visited.count, len(frontier) == 0; result.violation != "" {
+	result.stateCount = visited.count
+	result.isComplete = len(frontier) == 0
+	if result.violation != "" {
 		var path []uint8
 		for index := uint32(len(parents) - 1); index != 0; index = parents[index] {
 			path = append(path, ordinals[index])
@@ -90,11 +97,13 @@ func (m *model) replayPath(path []uint8) (trace []string) {
 	for _, remaining := range path {
 		source := current
 		m.expandState(&source, func(next *state, action string, first, second int) {
-			if remaining--; remaining != 0 {
+			remaining--
+			if remaining != 0 {
 				return
 			}
 			arguments := []any{first, second}
-			if current = *next; second < 0 {
+			current = *next
+			if second < 0 {
 				arguments = arguments[:1]
 			}
 			trace = append(trace, fmt.Sprintf(action, arguments...))

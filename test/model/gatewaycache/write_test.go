@@ -51,7 +51,7 @@ func (m *model) expandIdleWriter(s *state, id int, emit emitter) {
 			next = *s
 			next.remaining.withdrawals--
 			next.writers[id] = writer{phase: writerMarked, keyMask: allKeys, term: term, isWithdrawal: true}
-next.writers[id].hasMark = m.mutation != withdrawWithoutMark
+			next.writers[id].hasMark = m.mutation != withdrawWithoutMark
 			emit(&next, "leader of term %d starts a withdrawal", int(term), -1)
 		}
 	}
@@ -67,12 +67,14 @@ func (m *model) expandWriter(s *state, id int, emit emitter) {
 	case writerMarked:
 		if s.recordCount < m.maxRecordCount {
 			m.appendRecord(&next, record{kind: recordInvalidation, mask: w.keyMask})
-			w.phase, w.recordIndex = writerRecorded, next.recordCount
+			w.phase = writerRecorded
+			w.recordIndex = next.recordCount
 			emit(&next, "log appends invalidation %d for writer %d", int(w.recordIndex), id)
 		}
 	case writerRecorded:
 		if m.isEffective(s, w.recordIndex) {
-			w.phase, w.hasMark = writerReady, w.hasMark && m.mutation != releaseBeforeApply
+			w.phase = writerReady
+			w.hasMark = w.hasMark && m.mutation != releaseBeforeApply
 			emit(&next, "writer %d learns that record %d is effective", id, int(w.recordIndex))
 		}
 	case writerReady:
@@ -130,4 +132,3 @@ func (m *model) expandPublication(s *state, id int, emit emitter) {
 		}
 	}
 }
-
