@@ -111,7 +111,7 @@ func (t *recentTraffic) suggestPrefixes() []suggestedPrefix {
 	}
 	slices.SortFunc(suggested, func(a, b suggestedPrefix) int {
 		return cmp.Or(cmp.Compare(b.ReadsPerSecond, a.ReadsPerSecond),
-cmp.Compare(a.Namespace, b.Namespace), cmp.Compare(a.Prefix, b.Prefix))
+			cmp.Compare(a.Namespace, b.Namespace), cmp.Compare(a.Prefix, b.Prefix))
 	})
 	return suggested[:min(len(suggested), maxListedPrefixes)]
 }

@@ -24,7 +24,7 @@ func TestOnlySharedReadMostlyPrefixesAreSuggested(t *testing.T) {
 			newOperation(wire.OpGet, "model:%d:name", sharedKeys.Uint64()), newOperation(wire.OpGet, "declared:1"),
 			newOperation(wire.OpGet, "counter:1"), newOperation(wire.OpIncrement, "counter:1"), newOperation(wire.OpScan, "list:1"),
 			newOperation(wire.OpGet, "token:1"), newOperation(wire.OpPut, "token:1"),
-newOperation(wire.OpGet, "settings:%d", random.IntN(200)),
+			newOperation(wire.OpGet, "settings:%d", random.IntN(200)),
 		}}
 		request.Operations[9].Options = &wire.OperationOptions{TtlMs: 1}
 		request.Operations[10].SortKey = fmt.Append(nil, random.IntN(200))
