@@ -52,5 +52,11 @@ every shard that has a write, not only in those of the burst.
 
 The gateway runs the program over its cached rows. Caching the reply under the program's bytes would have been simpler and would cover `HGETALL`, but
 each write would invalidate the whole partition, and two `HMGET` of different fields would share nothing. The leader does not know a program's rows before it
-runs, so it fills only if the partition has no mark at all. Reads with a fingerprint stay uncached: the sidecar compares two of them, and
-a gateway's would never equal a leader's or another gateway's.
+runs, so it fills only if the partition has no mark at all. 
+A sidecar orders a pipeline across partitions by comparing the fingerprints of two reads, and a leader's fingerprint had its term and its process's count of removals.
+At first those reads were all uncached, which left out the default pipeline. A fingerprint of live rows needs only their versions and the namespace ID, so
+in a granted partition leaders and gateways now compute that one, and always agree. An absent row needs the count of removals. Gateways could keep the count of their
+fill, but each would have another one, and a pipeline would take up to four rounds instead of one or two. Every hash read sees the absent string row, so those stay uncached
+in such a pipeline.
+
+A review found that the gateway answered the stamp of a `WATCH` with an error instead of a miss, if the same program also read a cached row.

@@ -56,6 +56,10 @@ func (g *Gateway) parseSettings(config *wire.ClusterConfig) settings {
 	g.limiter.SetTenants(quotas)
 	parsed.tenantWeights = weights
 	g.admission.SetTenantWeights(weights)
+	// No request would ask for the invalidations of the rows that are no longer declared.
+	if !config.BuildCacheGrants().Covers(g.view.Load().settings.config.BuildCacheGrants()) {
+		g.cache.Clear()
+	}
 	g.directory.setRevocations(config.GetAccess())
 	if g.config.OnConfig != nil {
 		g.config.OnConfig(config)

@@ -154,25 +154,30 @@ func (v *view) setRedisResult(rows *redisRows, outcome rediscmd.Outcome) {
 // removal mark. That mark and the count of restore steps are local to a process, which the shard and the term identify.
 func (r *redisRows) computeFingerprint() uint64 {
 	fingerprint := r.rowFingerprint
+	if !r.hasAbsentRow && r.step.state.CacheGrants.Contains(r.target.namespaceID, r.target.key) {
+		return wire.FinishCachedFingerprint(fingerprint, r.target.namespaceID)
+	}
 	if r.hasAbsentRow {
+		// No gateway can answer this read, so it needs none of its rows.
+		r.step.call.Recorder.reset()
 		// A read through the log has no mark from before it started.
 		mark := r.shard.getRemovalMark(r.target.hash)
 		if mark != r.step.removalMark {
 			return 0
 		}
-		fingerprint = mixFingerprint(fingerprint, mark)
+		fingerprint = wire.MixFingerprint(fingerprint, mark)
 	}
 	return r.mixHistory(fingerprint)
 }
 
 // mixHistory extends fingerprint with the count of restore steps, the shard and the term.
 func (r *redisRows) mixHistory(fingerprint uint64) uint64 {
-	fingerprint = mixFingerprint(fingerprint, r.shard.restoreStepCount.Load())
-	return mixFingerprint(mixFingerprint(fingerprint, r.step.state.Shard.ShardId), r.step.state.AppliedTerm)
+	fingerprint = wire.MixFingerprint(fingerprint, r.shard.restoreStepCount.Load())
+	return wire.MixFingerprint(wire.MixFingerprint(fingerprint, r.step.state.Shard.ShardId), r.step.state.AppliedTerm)
 }
 
 // getRemovalMark returns a value that changes before the removal of any row of the partition is visible.
 func (sh *Shard) getRemovalMark(partitionHash uint64) uint64 {
 	generation, removalCount := sh.cache.GetRemovalCounters(partitionHash)
-	return mixFingerprint(mixFingerprint(0, generation), removalCount)
+	return wire.MixFingerprint(wire.MixFingerprint(0, generation), removalCount)
 }

@@ -1,8 +1,6 @@
 package kv
 
 import (
-	"math/bits"
-
 	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
@@ -66,22 +64,15 @@ func (r *redisRows) GetReplicatedTimeMs() uint64 {
 // observeRow accounts for stored and reports whether it is live.
 func (r *redisRows) observeRow(stored layout.Row) bool {
 	isLive := stored.IsLive(r.step.state.TimeMs)
-	mark := stored.Version << 1
 	if isLive {
-		mark |= 1
 		r.needsLog = r.needsLog || stored.IsExpired(r.nowMs)
 		r.expiresAtMs = SelectEarlierExpiry(r.expiresAtMs, stored.ExpiresAtMs)
 	} else {
 		r.hasAbsentRow = true
 		r.skippedBytes += len(stored.Value)
 	}
-	r.rowFingerprint = mixFingerprint(r.rowFingerprint, mark)
+	r.rowFingerprint = wire.MixRowFingerprint(r.rowFingerprint, stored.Version, isLive)
 	return isLive
-}
-
-func mixFingerprint(fingerprint, value uint64) uint64 {
-	const multiplier = 0x9e3779b97f4a7c15 // Odd, so that each step is a bijection.
-	return bits.RotateLeft64((fingerprint+value+1)*multiplier, 31) * multiplier
 }
 
 func (r *redisRows) Get(sortKey []byte) (rediscmd.Row, bool) {

@@ -45,5 +45,5 @@ func (r *redisRows) computeValueFingerprint() uint64 {
 	if index > r.step.state.AppliedIndex {
 		return 0
 	}
-	return r.mixHistory(mixFingerprint(0, index))
+	return r.mixHistory(wire.MixFingerprint(0, index))
 }

@@ -18,7 +18,7 @@ const (
 // hashWatchedPrefix ignores wire.ListNamespaceBit, so that a watch covers the rows of a list too.
 func hashWatchedPrefix(rowKeyPrefix []byte) uint64 {
 	namespaceID := layout.GetNamespaceID(rowKeyPrefix) &^ wire.ListNamespaceBit
-	return mixFingerprint(xxhash.Sum64(rowKeyPrefix[1+layout.PositionBytes+layout.NamespaceBytes:]), uint64(namespaceID))
+	return wire.MixFingerprint(xxhash.Sum64(rowKeyPrefix[1+layout.PositionBytes+layout.NamespaceBytes:]), uint64(namespaceID))
 }
 
 // findListedWatch returns the token of the watch on the key with rowKeyPrefix, or 0.

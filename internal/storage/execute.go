@@ -33,8 +33,11 @@ type execution struct {
 	diskWork   func()
 	// usesLog is set once a part goes through a log.
 	usesLog bool
-	// isDelayUnrelated is set if a part runs a script, or waits for an intent or an invalidation, which is no sign of load.
+	// isDelayUnrelated is set if a part runs a script or waits for an intent, which is no sign of load.
 	isDelayUnrelated atomic.Bool
+	// invalidationWait is the longest replica.Write.InvalidationWait. It is no sign of load either, or one slow pair of nodes
+	// would make every node shed.
+	invalidationWait atomic.Int64
 	deadline         time.Time
 	span             *tracing.Span
 	// queueDelay is the time from the request's arrival until its start.
@@ -84,6 +87,11 @@ func (w *writeSet) finish(results []*wire.Result) {
 func (w *writeSet) returnResults(results []*wire.Result) {
 	for position, index := range w.indexes {
 		w.execution.results[index] = results[position]
+	}
+	for longest := &w.execution.invalidationWait; w.InvalidationWait > 0; {
+		if known := longest.Load(); longest.CompareAndSwap(known, max(known, int64(w.InvalidationWait))) {
+			break
+		}
 	}
 	w.execution.finishPart()
 }
@@ -245,7 +253,7 @@ func (e *execution) reply(response *wire.Response) {
 		// A request that waited for a lost leader or quorum says nothing about the load, nor does a large one's own transfer.
 		isLarge := max(len(e.call.Payload), e.memory.charge.Size()) > quota.MaxSmallBytes || e.pacedFor > 0 || e.listings.readCount > 0
 		if len(response.Results) > 0 && !response.Results[0].Code.IsRetryable() && !isLarge && !e.isDelayUnrelated.Load() {
-			controller.ObserveDelay(now, resource, now.Sub(e.call.ReceivedAt))
+			controller.ObserveDelay(now, resource, now.Sub(e.call.ReceivedAt)-time.Duration(e.invalidationWait.Load()))
 		}
 		e.node.metrics.latency.Observe(now.Sub(e.call.ReceivedAt).Seconds())
 		if e.call.Method == wire.Method_METHOD_RESTORE {
@@ -297,7 +305,6 @@ func (w writeRouter) submit() {
 		e := writes.execution
 		writes.Request.MaxResponseBytes = uint32(max(e.request.ResponseBudget()/len(w), 1))
 		e.unfinished.Add(1)
-		e.excludeInvalidationWait(writes)
 		e.node.submitWrite(member, &writes.Write)
 	}
 }

@@ -1,8 +1,6 @@
 package storage
 
 import (
-	"slices"
-
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/invalidation"
 	"github.com/kiwave/kvgate/internal/storage/replica"
@@ -49,7 +47,7 @@ func (s *readSet) prepareFill() {
 	e, last := s.execution, len(s.calls)-1
 	call, target := &s.calls[last], &s.targets[last]
 	read, isProgram := &s.shards[target.shardIndex], call.Operation.Type == wire.OpRedisRead
-	if read.leadership == nil || call.Operation.Type != wire.OpGet && (!isProgram || e.fills.recordedReadCount == maxRecordedReadCount) {
+	if read.leadership == nil || !call.Operation.IsCacheableRead() || isProgram && e.fills.recordedReadCount == maxRecordedReadCount {
 		return
 	}
 	target.mayFill = e.node.invalidations.MayFill(read.replica, e.request.NamespaceId, call.Operation)
@@ -84,13 +82,3 @@ func (n *Node) completeCacheReport(report *wire.CacheReport, request *wire.Reque
 	return report
 }
 
-// excludeInvalidationWait keeps the wait for the invalidation log out of the node's load signal. One slow pair of nodes would otherwise
-// make every node shed.
-func (e *execution) excludeInvalidationWait(writes *writeSet) {
-	state := writes.member.GetState()
-	if !state.GetCacheGrants().IsEmpty() && slices.ContainsFunc(writes.Request.Operations, func(operation *wire.Operation) bool {
-		return kv.NeedsMark(state, e.request.NamespaceId, operation)
-	}) {
-		e.isDelayUnrelated.Store(true)
-	}
-}

@@ -73,9 +73,9 @@ func (x *CacheGrants) Intersects(namespaces *NamespaceSet) bool {
 	return slices.ContainsFunc(x.GetNamespaces(), func(granted *GrantedNamespace) bool { return namespaces.Contains(granted.Id) })
 }
 
-// IsCacheableRead reports whether a gateway may answer the operation from cached rows. A fingerprint is local to a leader's process.
+// IsCacheableRead reports whether a gateway may answer the operation from cached rows.
 func (x *Operation) IsCacheableRead() bool {
-	return x.Type == OpGet || x.Type == OpRedisRead && !x.HasRedisFlag(RedisFingerprint) && !x.HasRedisFlag(RedisConditional)
+	return x.Type == OpGet || x.Type == OpRedisRead && !x.HasRedisFlag(RedisConditional) && !x.FetchesScriptClock()
 }
 
 // IsCacheable reports whether the result of a get can stay current until a write.

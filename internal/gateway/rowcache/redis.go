@@ -24,12 +24,27 @@ func (c *Cache) runProgramLocked(owner Partition, read *Read, budgetBytes *int) 
 	rows := &programRows{cache: c, owner: owner, budgetBytes: *budgetBytes}
 	outcome := machine.Run(read.Operation, rows, 0)
 	*budgetBytes = rows.budgetBytes
-	// A program without rows gains nothing, and may read the clock.
+	// A program without rows gains nothing.
 	read.IsHit = !rows.hasMiss && len(rows.seen) > 0 && outcome.Failure == nil && !machine.HasReadClock()
+	if read.IsHit && read.Operation.HasRedisFlag(wire.RedisFingerprint) {
+		read.Version = computeFingerprint(owner, rows.seen)
+		read.IsHit = read.Version != 0
+	}
 	if read.IsHit {
 		read.Value = bytes.Clone(outcome.Replies)
 		read.programRows = rows.seen
 	}
+}
+
+// computeFingerprint returns 0 if a row is absent. Only its leader can tell that it was not created and removed between two reads.
+func computeFingerprint(owner Partition, seen []*row) (fingerprint uint64) {
+	for _, next := range seen {
+		if next.version == 0 {
+			return 0
+		}
+		fingerprint = wire.MixRowFingerprint(fingerprint, next.version, true)
+	}
+	return wire.FinishCachedFingerprint(fingerprint, owner.NamespaceID)
 }
 
 // programRows implements rediscmd.Rows for a read. Whatever the cache cannot answer sets hasMiss, which voids the outcome.
@@ -61,6 +76,13 @@ func (r *programRows) Put([]byte, rediscmd.Row)                            { r.h
 func (r *programRows) Delete([]byte)                                       { r.hasMiss = true }
 func (r *programRows) DeletePrefix([]byte)                                 { r.hasMiss = true }
 func (r *programRows) SetHashExpiry([]byte, uint64)                        { r.hasMiss = true }
+
+func (r *programRows) EndWatch([]byte) { r.hasMiss = true }
+
+func (r *programRows) GetWatchToken([]byte, bool) uint64 {
+	r.hasMiss = true
+	return 0
+}
 
 func (r *programRows) HasHashHeader([]byte) bool {
 	r.hasMiss = true

@@ -126,6 +126,11 @@ func TestProgramUsesOnlyRowsFromBeforeItsFrames(t *testing.T) {
 			t.Errorf("program=%q or the get after it is a hit", other.Value)
 		}
 	}
+	stamped := newProgram("hget", "flags", "a")
+	stamped.Value = rediscmd.AppendCommand(stamped.Value, [][]byte{[]byte(rediscmd.StampCommand), testPartition.Key})
+	if c.startLookup(stamped).Reads[0].IsHit {
+		t.Error("a program with the stamp of a watch is a hit")
+	}
 	lookup = c.startLookup(program)
 	c.invalidate(testKey.WithRow([]byte("b")))
 	c.Store(c.GetPosition(), newFill("b", "2"))

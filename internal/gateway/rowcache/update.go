@@ -31,6 +31,9 @@ func (c *Cache) Apply(update *wire.CacheUpdate) bool {
 		return false
 	}
 	if hasGap {
+		if len(c.rows) > 0 {
+			c.resetCount.Add(1)
+		}
 		c.resetLocked(update.Position)
 	} else {
 		for _, batch := range batches {
@@ -49,10 +52,14 @@ func isAhead(update *wire.CacheUpdate, current *wire.CachePosition) bool {
 	return update.Generation > current.Generation || update.Generation == current.Generation && update.Position > current.Position
 }
 
+// Clear frees the rows. No result depends on it.
+func (c *Cache) Clear() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.resetLocked(c.GetPosition().Position)
+}
+
 func (c *Cache) resetLocked(position uint64) {
-	if len(c.rows) > 0 {
-		c.resetCount.Add(1)
-	}
 	for _, invalidated := range c.partitions {
 		invalidated.isInvalid = true
 	}

@@ -14,6 +14,9 @@ import (
 const (
 	// maxInvalidationWait bounds the wait of a write, because the response to its whole frame waits with it. It outlasts an election.
 	maxInvalidationWait = 500 * time.Millisecond
+	// outageInvalidationWait replaces it for outageDuration after an append has failed, unless a later one succeeds.
+	outageInvalidationWait = 25 * time.Millisecond
+	outageDuration = 2 * maxInvalidationWait
 	// maxInFlightAppends makes the keys that arrive meanwhile share the next append.
 	maxInFlightAppends = 4
 	appendRetryDelay   = 10 * time.Millisecond
@@ -28,6 +31,7 @@ type appender struct {
 	mutex         sync.Mutex
 	pending       *pendingAppend
 	inFlightCount int
+	outageUntil time.Time
 	// leaderID is the node that probably leads the log, or 0. leaderTerm is the highest term of a push.
 	leaderID, leaderTerm uint64
 	// termContext ends when leaderTerm rises, and with it the calls to the former leader, which may be paused.
@@ -99,11 +103,28 @@ func (a *appender) flush() {
 }
 
 func (a *appender) runAppend(taken *pendingAppend) {
-	taken.receipt.Settle(taken.generation, a.sendAppend(taken))
+	position := a.sendAppend(taken)
 	a.mutex.Lock()
 	a.inFlightCount--
+	if position != 0 {
+		a.outageUntil = time.Time{}
+	} else if cachelog.CountInvalidations(taken.batch) > 0 {
+		a.outageUntil = time.Now().Add(outageDuration)
+	}
 	a.mutex.Unlock()
+	taken.receipt.Settle(taken.generation, position)
 	a.flush()
+}
+
+// getMaxWait returns how long a write may wait for its invalidations. During an outage of the log, the wait would only delay the
+// other calls of its frame.
+func (a *appender) getMaxWait() time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if time.Now().Before(a.outageUntil) {
+		return outageInvalidationWait
+	}
+	return maxInvalidationWait
 }
 
 // sendAppend returns the effective position of the batch, or 0. A repeated append only invalidates again.

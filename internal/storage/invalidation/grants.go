@@ -17,7 +17,8 @@ func (s *Service) updateGrants(grants *wire.CacheGrants) {
 			continue
 		}
 		isWithdrawal := !grants.Covers(state.CacheGrants)
-		if !isWithdrawal && state.CacheGrants.Covers(grants) || !s.host.CanAppend() {
+		// A grant before the log works, as during an upgrade, would only get writes refused.
+		if !isWithdrawal && (state.CacheGrants.Covers(grants) || s.GetPosition() == 0) || !s.host.CanAppend() {
 			continue
 		}
 		if _, isRunning := s.grantChanges.LoadOrStore(member.ShardID, true); isRunning {

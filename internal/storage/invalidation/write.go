@@ -159,6 +159,9 @@ func splitWrite(write *replica.Write, isSelected func(*wire.Operation) bool) (se
 			for position, index := range indexes {
 				results[index] = partResults[position]
 			}
+			if expected {
+				write.InvalidationWait = part.InvalidationWait
+			}
 			if unfinishedCount.Add(-1) == 0 {
 				write.Finish(results)
 			}
@@ -212,7 +215,7 @@ func isEffective(claim cachelog.Claim) bool {
 }
 
 func (s *Service) submitWhenEffective(member *replica.Replica, write *replica.Write, claim cachelog.Claim, startedAt time.Time) {
-	ctx, cancel := context.WithTimeout(s.config.Scope.Context(), min(maxInvalidationWait, write.Deadline.Sub(startedAt)/2))
+	ctx, cancel := context.WithTimeout(s.config.Scope.Context(), min(s.appender.getMaxWait(), write.Deadline.Sub(startedAt)/2))
 	defer cancel()
 	for _, receipt := range claim {
 		select {
@@ -220,7 +223,8 @@ func (s *Service) submitWhenEffective(member *replica.Replica, write *replica.Wr
 		case <-ctx.Done():
 		}
 	}
-	s.config.Metrics.Wait.Observe(time.Since(startedAt).Seconds())
+	write.InvalidationWait = time.Since(startedAt)
+	s.config.Metrics.Wait.Observe(write.InvalidationWait.Seconds())
 	if isEffective(claim) {
 		s.host.SubmitWrite(member, write)
 		return

@@ -31,6 +31,8 @@ type Write struct {
 	Deadline time.Time
 	// Finish is called once, with a result for each operation of Request. It must not block.
 	Finish func(results []*wire.Result)
+	// InvalidationWait is the time for which a part of the write has waited for the gateways' caches. It is set before Finish.
+	InvalidationWait time.Duration
 
 	// sizeBytes is the encoded size of Request.
 	sizeBytes int

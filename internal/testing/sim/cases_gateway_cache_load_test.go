@@ -89,17 +89,20 @@ func (l *sharedLoad) runPhase(name string, gatewayNames []string) float64 {
 		return counts
 	}
 	before := countOutcomes()
-	l.readTimes, l.writeTimes = nil, nil
+	l.readTimes = nil
+	l.writeTimes = nil
 	for index, gatewayName := range gatewayNames {
 		startLoop(index, stageInterval, func(random *rand.Rand, keys *rand.Zipf) func() {
-			userKey, indexes := fmt.Sprint("user", random.Uint64()), []uint64{keys.Uint64(), keys.Uint64(), keys.Uint64()}[:2+random.IntN(3)/2]
+			userKey := fmt.Sprint("user", random.Uint64())
+indexes := []uint64{keys.Uint64(), keys.Uint64(), keys.Uint64()}[:2+random.IntN(3)/2]
 			return func() { l.readKeys(gatewayName, userKey, indexes) }
 		})
 	}
 	startLoop(-1, sharedWriteDelay, func(random *rand.Rand, keys *rand.Zipf) func() {
 		gatewayName, index := gatewayNames[random.IntN(len(gatewayNames))], keys.Uint64()
 		return func() {
-			if results := l.execute(gatewayName, &l.writeTimes, newPut(formatSharedKey(index), "", string(make([]byte, 200)))); results != nil {
+			put := newPut(formatSharedKey(index), "", string(make([]byte, 200)))
+			if results := l.execute(gatewayName, &l.writeTimes, put); results != nil {
 				l.minVersions[index].Store(results[0].Version)
 			}
 		}

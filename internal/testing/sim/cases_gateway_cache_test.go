@@ -161,6 +161,33 @@ func TestWriteToOneFieldKeepsTheOthersCached(t *testing.T) {
 	})
 }
 
+// A sidecar orders a pipeline by comparing fingerprints, whichever gateway or leader has returned them.
+func TestCachedStringHasTheFingerprintOfItsLeader(t *testing.T) {
+	runCacheScenario(t, sim.Options{}, func(t *testing.T, s cacheScenario) {
+		newRead := func(command string) *wire.Operation {
+			read := sim.NewRedisOperation([]byte(cachedPrefix), command)
+			read.Value[1] |= byte(wire.RedisFingerprint)
+			return read
+		}
+		get, previous := newRead("get cached"), uint64(0)
+		for range 2 {
+			s.write(newPut(cachedPrefix, "", "same"))
+			s.fill(get)
+			s.TransferLeadership(1, s.listOtherNodes(s.FindLeader(1))[0])
+			result, isHit := s.read(get)
+			if expected := s.executeOn(s.FindLeader(1), get).Version; !isHit || result.Version != expected || expected == previous {
+				t.Errorf("is_hit=%t and fingerprint=%x, expected the leader's %x, which differs from %x", isHit, result.Version, expected, previous)
+			}
+			previous = result.Version
+		}
+		s.write(sim.NewRedisOperation([]byte(cachedPrefix), "del cached"))
+		s.fill(sim.NewRedisOperation([]byte(cachedPrefix), "mget cached"))
+		if result, isHit := s.read(newRead("mget cached")); isHit {
+			t.Errorf("result=%v with the fingerprint of an absent row is a hit", result)
+		}
+	}, disableController)
+}
+
 func TestPublishedValueSavesTheRefill(t *testing.T) {
 	runCacheScenario(t, sim.Options{GatewayCount: 4}, func(t *testing.T, s cacheScenario) {
 		time.Sleep(5 * time.Second)
@@ -341,6 +368,11 @@ func TestOnlyCachedWritesDependOnTheLogsShard(t *testing.T) {
 			}
 		}
 		s.write(resolve)
+		time.Sleep(100 * time.Millisecond)
+		startedAt := time.Now()
+		if result := s.executeOn("g1", newPut(cached, "", "new")); result.Code != wire.CodeUnavailable || time.Since(startedAt) > 50*time.Millisecond {
+			t.Errorf("result=%v after %s of virtual time, expected a prompt refusal during the outage", result, time.Since(startedAt))
+		}
 		if result, isHit := s.read(newGet(cached, "")); !isHit || result.Code != wire.CodeNotFound {
 			t.Errorf("result=%v and is_hit=%t, expected the absent row from the cache", result, isHit)
 		}
