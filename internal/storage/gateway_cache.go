@@ -81,4 +81,3 @@ func (n *Node) completeCacheReport(report *wire.CacheReport, request *wire.Reque
 	report.Update = n.invalidations.BuildUpdate(request.CachePosition)
 	return report
 }
-

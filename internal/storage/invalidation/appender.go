@@ -16,7 +16,7 @@ const (
 	maxInvalidationWait = 500 * time.Millisecond
 	// outageInvalidationWait replaces it for outageDuration after an append has failed, unless a later one succeeds.
 	outageInvalidationWait = 25 * time.Millisecond
-	outageDuration = 2 * maxInvalidationWait
+	outageDuration         = 2 * maxInvalidationWait
 	// maxInFlightAppends makes the keys that arrive meanwhile share the next append.
 	maxInFlightAppends = 4
 	appendRetryDelay   = 10 * time.Millisecond
@@ -31,7 +31,7 @@ type appender struct {
 	mutex         sync.Mutex
 	pending       *pendingAppend
 	inFlightCount int
-	outageUntil time.Time
+	outageUntil   time.Time
 	// leaderID is the node that probably leads the log, or 0. leaderTerm is the highest term of a push.
 	leaderID, leaderTerm uint64
 	// termContext ends when leaderTerm rises, and with it the calls to the former leader, which may be paused.

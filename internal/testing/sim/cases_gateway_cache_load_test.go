@@ -94,7 +94,7 @@ func (l *sharedLoad) runPhase(name string, gatewayNames []string) float64 {
 	for index, gatewayName := range gatewayNames {
 		startLoop(index, stageInterval, func(random *rand.Rand, keys *rand.Zipf) func() {
 			userKey := fmt.Sprint("user", random.Uint64())
-indexes := []uint64{keys.Uint64(), keys.Uint64(), keys.Uint64()}[:2+random.IntN(3)/2]
+			indexes := []uint64{keys.Uint64(), keys.Uint64(), keys.Uint64()}[:2+random.IntN(3)/2]
 			return func() { l.readKeys(gatewayName, userKey, indexes) }
 		})
 	}

@@ -176,7 +176,8 @@ func TestCachedStringHasTheFingerprintOfItsLeader(t *testing.T) {
 			s.TransferLeadership(1, s.listOtherNodes(s.FindLeader(1))[0])
 			result, isHit := s.read(get)
 			if expected := s.executeOn(s.FindLeader(1), get).Version; !isHit || result.Version != expected || expected == previous {
-				t.Errorf("is_hit=%t and fingerprint=%x, expected the leader's %x, which differs from %x", isHit, result.Version, expected, previous)
+				t.Errorf("is_hit=%t and fingerprint=%x, expected the leader's %x, which differs from %x",
+					isHit, result.Version, expected, previous)
 			}
 			previous = result.Version
 		}
@@ -370,7 +371,8 @@ func TestOnlyCachedWritesDependOnTheLogsShard(t *testing.T) {
 		s.write(resolve)
 		time.Sleep(100 * time.Millisecond)
 		startedAt := time.Now()
-		if result := s.executeOn("g1", newPut(cached, "", "new")); result.Code != wire.CodeUnavailable || time.Since(startedAt) > 50*time.Millisecond {
+		result := s.executeOn("g1", newPut(cached, "", "new"))
+		if result.Code != wire.CodeUnavailable || time.Since(startedAt) > 50*time.Millisecond {
 			t.Errorf("result=%v after %s of virtual time, expected a prompt refusal during the outage", result, time.Since(startedAt))
 		}
 		if result, isHit := s.read(newGet(cached, "")); !isHit || result.Code != wire.CodeNotFound {
