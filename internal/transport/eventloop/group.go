@@ -87,3 +87,5 @@ func (g *Group) endBatch(spare []*Task) []*Task {
 		}
 	}
 }
+
+var HandOff atomic.Bool

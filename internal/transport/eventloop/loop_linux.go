@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/xs"
 	"golang.org/x/sys/unix"
 )
 
@@ -58,7 +59,8 @@ func (l *loop) findReadyConnections() bool {
 		l.scheduledAt = time.Now()
 	}
 	l.collectEvents(false)
-	for yieldCount := 0; len(l.ready) == 0 && yieldCount < maxYieldCount && l.poller.yielder.tryYield(); yieldCount++ {
+	isSkipped := HandOff.Swap(false) && xs.On(0) || xs.On(1)
+	for yieldCount := 0; !isSkipped && len(l.ready) == 0 && yieldCount < maxYieldCount && l.poller.yielder.tryYield(); yieldCount++ {
 		l.collectEvents(false)
 	}
 	for len(l.ready) == 0 {
