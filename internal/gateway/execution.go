@@ -10,7 +10,6 @@ import (
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/tracing"
 	"github.com/kiwave/kvgate/internal/wire"
-	"github.com/kiwave/kvgate/internal/xs"
 )
 
 // execution is one admitted request. It is driven by storage responses, one timer and view changes,
@@ -212,9 +211,6 @@ func (e *execution) unlockAndContinue(now time.Time) {
 }
 
 func (e *execution) armTimerLocked(now time.Time) {
-	if xs.On(4) && e.retryAt.IsZero() && e.timer == nil && e.request.Tenant != "" && len(e.tasks) < 150 && e.gateway.isX() {
-		return
-	}
 	wakeAt := e.deadline
 	for _, dueAt := range [...]time.Time{e.retryAt, e.getCheckTimeLocked()} {
 		if !dueAt.IsZero() && dueAt.Before(wakeAt) {
@@ -247,5 +243,3 @@ func (e *execution) finish(now time.Time) {
 	// The runtime keeps a stopped timer, and with it e, for a while. Nothing reads these once e is finished.
 	e.request, e.reply, e.tasks, e.results = nil, nil, nil, nil
 }
-
-func (*Gateway) isX() bool { return true }

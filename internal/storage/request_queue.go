@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
-	"github.com/kiwave/kvgate/internal/transport/eventloop"
-	"github.com/kiwave/kvgate/internal/xs"
 )
 
 // maxInlineOperations bounds the time that one request takes from an event loop, at about 300 µs.
@@ -43,11 +41,10 @@ func (e *execution) start() {
 
 // runOnWorker runs the part of a started request that may wait for the disk. It is called at most once.
 func (e *execution) runOnWorker(work func()) {
-	if e.isOnWorker || xs.On(6) {
+	if e.isOnWorker {
 		work()
 		return
 	}
-	eventloop.HandOff.Store(true)
 	e.diskWork = work
 	select {
 	case e.node.requests <- e:

@@ -10,7 +10,6 @@ import (
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/transport/eventloop"
 	"github.com/kiwave/kvgate/internal/wire"
-	"github.com/kiwave/kvgate/internal/xs"
 )
 
 // lateConfirmationAge is the wait after which reads also ask the other voters. It is checked when
@@ -134,11 +133,7 @@ func (p *Peer) startConfirmRound() {
 	// Liveness is checked under the mutex, so abortConfirmations sees every round that was started
 	// while the peer was live.
 	if links := p.links.Load(); links != nil && p.IsLive() {
-		link := links.control
-		if xs.On(7) {
-			link = links.raft
-		}
-		pending, err := link.Start(wire.Method_METHOD_CONFIRM_TERMS, request, func(payload []byte, err error) {
+		pending, err := links.control.Start(wire.Method_METHOD_CONFIRM_TERMS, request, func(payload []byte, err error) {
 			response := &wire.ConfirmTermsResponse{}
 			if err != nil || response.UnmarshalVTUnsafe(payload) != nil || len(response.Confirmed) != len(round.confirmations.queries) {
 				response = nil

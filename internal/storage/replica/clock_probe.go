@@ -7,7 +7,6 @@ import (
 
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
-	"github.com/kiwave/kvgate/internal/xs"
 )
 
 // A clockProbe holds an operation that starts a TTL until another voter has read its clock. A pause of the leader's machine can stop
@@ -50,7 +49,7 @@ func (r *Replica) ProbeClock(current *Leadership, finish func(timeMs uint64, ref
 }
 
 func (w *Write) needsClockProbe() bool {
-	return w.timeMs == 0 && !xs.On(2) && setsTTL(w.Request.Operations)
+	return w.timeMs == 0 && setsTTL(w.Request.Operations)
 }
 
 // startClockProbe fails write, or enqueues it later, on a peer's response. The write keeps the times of its arrival, so that

@@ -87,5 +87,3 @@ func (g *Group) endBatch(spare []*Task) []*Task {
 		}
 	}
 }
-
-var HandOff atomic.Bool

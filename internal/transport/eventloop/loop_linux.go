@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/xs"
 	"golang.org/x/sys/unix"
 )
 
@@ -59,8 +58,7 @@ func (l *loop) findReadyConnections() bool {
 		l.scheduledAt = time.Now()
 	}
 	l.collectEvents(false)
-	isSkipped := HandOff.Swap(false) && xs.On(0) || xs.On(1)
-	for yieldCount := 0; !isSkipped && len(l.ready) == 0 && yieldCount < maxYieldCount && l.poller.yielder.tryYield(); yieldCount++ {
+	for yieldCount := 0; len(l.ready) == 0 && yieldCount < maxYieldCount && l.poller.yielder.tryYield(); yieldCount++ {
 		l.collectEvents(false)
 	}
 	for len(l.ready) == 0 {
