@@ -19,6 +19,7 @@ import (
 	"github.com/kiwave/kvgate/internal/bench/scenario"
 	"github.com/kiwave/kvgate/internal/bench/workload"
 	"github.com/kiwave/kvgate/internal/cli"
+	"github.com/kiwave/kvgate/internal/runtimetuning"
 )
 
 const (
@@ -44,6 +45,7 @@ func main() {
 	if fault.IsNodeCommand(os.Args[1:]) {
 		os.Exit(fault.RunNode(os.Args[1:]))
 	}
+	runtimetuning.TuneGenerator()
 	if scenario.IsSourceCommand(os.Args[1:]) {
 		if err := scenario.ServeSource(context.Background(), os.Stdin, os.Stdout, os.Stderr); err != nil {
 			fmt.Fprintln(os.Stderr, "kvbench: the process of burst.source:", err)

@@ -2,4 +2,8 @@
 
 package runtimetuning
 
-func adviseHugePages(int64) {}
+type heapRegion struct{}
+
+func mapHeapRegion(int64) *heapRegion { return &heapRegion{} }
+
+func (*heapRegion) setHugePages(bool) {}

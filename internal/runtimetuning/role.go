@@ -9,8 +9,10 @@ func TuneSidecar() { sidecarGCPolicy.apply() }
 // TuneStorage configures the process of a storage node whose caches and memtables take cacheBytes. It
 // returns the number of CPUs that the process may use.
 func TuneStorage(cacheBytes int64) (cpuCount int) {
-	policy := newStorageGCPolicy(cacheBytes)
-	adviseHugePages(cacheBytes + int64(policy.maxHeadroomBytes))
-	policy.apply()
+	newStorageGCPolicy(cacheBytes).apply()
 	return addSchedulerSlots()
 }
+
+// TuneGenerator configures a process that offers load. By default it would collect ten times a second, and each
+// collection stops all its clients at once, unlike those of separate processes.
+func TuneGenerator() { generatorGCPolicy.apply() }
