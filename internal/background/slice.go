@@ -8,7 +8,10 @@
 //   - Yielding slows no work by more than a fixed factor, however busy the CPUs are.
 package background
 
-import "time"
+import (
+	"github.com/kiwave/kvgate/internal/xs"
+	"time"
+)
 
 const (
 	// SliceTime is how long background work keeps a CPU.
@@ -32,7 +35,9 @@ func (s *Slice) IsUsedUp() bool {
 
 // YieldIfUsedUp starts the next slice after the threads that wait for this CPU. No request may wait for the caller.
 func (s *Slice) YieldIfUsedUp() {
-	if s.IsUsedUp() {
+	if s.IsUsedUp() && xs.On(6) {
+		s.startNext(func() {})
+	} else if s.IsUsedUp() {
 		s.startNext(yieldCPU)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/xs"
 )
 
 // maxInlineOperations bounds the time that one request takes from an event loop, at about 300 µs.
@@ -62,6 +63,9 @@ func (n *Node) runRequestWorker() {
 				e.diskWork()
 			} else {
 				e.start()
+			}
+			if xs.On(7) {
+				n.config.Loops.RunDeferred()
 			}
 		case <-n.scope.Done():
 			return

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/xs"
 	"golang.org/x/sys/unix"
 )
 
@@ -123,7 +124,7 @@ func (p *poller) takeEvents(l *loop, events []unix.EpollEvent, isWaiter bool) {
 	if len(l.ready) == 0 {
 		return
 	}
-	if !p.hasWaiter {
+	if !p.hasWaiter && !(xs.On(1) && p.countBusyLocked() >= xs.LoopCap) {
 		p.appointWaiterLocked()
 	}
 	if p.hasWaiter {
@@ -167,7 +168,7 @@ func (p *poller) acquireNotifier(l *loop) (notifier epollInstance, isOpen bool) 
 	switch p.lagMeter.lag = 0; {
 	case p.isClosed:
 		close(l.appointed)
-	case !p.hasWaiter:
+	case !p.hasWaiter && !(xs.On(1) && p.countBusyLocked() > xs.LoopCap):
 		l.appointed <- p.armNotifierLocked()
 	case !p.hasStandby:
 		p.hasStandby = true
@@ -178,4 +179,12 @@ func (p *poller) acquireNotifier(l *loop) (notifier epollInstance, isOpen bool) 
 	p.mutex.Unlock()
 	notifier, isOpen = <-l.appointed
 	return notifier, isOpen
+}
+
+func (p *poller) countBusyLocked() int {
+	count := p.loopCount - len(p.idleLoops)
+	if p.hasStandby {
+		count--
+	}
+	return count
 }
