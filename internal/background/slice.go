@@ -8,10 +8,7 @@
 //   - Yielding slows no work by more than a fixed factor, however busy the CPUs are.
 package background
 
-import (
-	"github.com/kiwave/kvgate/internal/xs"
-	"time"
-)
+import "time"
 
 const (
 	// SliceTime is how long background work keeps a CPU.
@@ -35,9 +32,7 @@ func (s *Slice) IsUsedUp() bool {
 
 // YieldIfUsedUp starts the next slice after the threads that wait for this CPU. No request may wait for the caller.
 func (s *Slice) YieldIfUsedUp() {
-	if s.IsUsedUp() && xs.On(6) {
-		s.startNext(func() {})
-	} else if s.IsUsedUp() {
+	if s.IsUsedUp() {
 		s.startNext(yieldCPU)
 	}
 }

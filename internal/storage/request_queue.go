@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
-	"github.com/kiwave/kvgate/internal/xs"
 )
 
 // maxInlineOperations bounds the time that one request takes from an event loop, at about 300 µs.
@@ -63,9 +62,6 @@ func (n *Node) runRequestWorker() {
 				e.diskWork()
 			} else {
 				e.start()
-			}
-			if xs.On(7) {
-				n.config.Loops.RunDeferred()
 			}
 		case <-n.scope.Done():
 			return

@@ -1,9 +1,6 @@
 package replica
 
-import (
-	"github.com/kiwave/kvgate/internal/xs"
-	"go.etcd.io/raft/v3/raftpb"
-)
+import "go.etcd.io/raft/v3/raftpb"
 
 // A write is an input to its leader four times, and once to each follower. Waking a worker costs more than any
 // of those steps, so the goroutine that has the input runs them in an inline pass: an event loop at the end of its
@@ -41,9 +38,6 @@ func (r *Replica) canProcessInline(input *inbox) bool {
 func (s *Set) AfterLogSync() {
 	s.config.Peers.Flush()
 	s.startInlinePasses()
-	if xs.On(7) {
-		s.config.Loops.RunDeferred()
-	}
 }
 
 // startInlinePasses must follow scheduler.pushInline. On an event loop, the writes of one batch share a proposal.

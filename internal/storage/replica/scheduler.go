@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
-	"github.com/kiwave/kvgate/internal/xs"
 )
 
 // scheduler has the replicas with pending input. A replica is in at most one of its queues, once, which
@@ -82,9 +81,6 @@ func (s *scheduler) close() {
 func (s *Set) runRaftWorker() {
 	for member := s.scheduler.pop(); member != nil && !s.config.Scope.IsStopped(); member = s.scheduler.pop() {
 		member.processInbox(false)
-		if xs.On(7) {
-			s.config.Loops.RunDeferred()
-		}
 	}
 }
 

@@ -87,11 +87,3 @@ func (g *Group) endBatch(spare []*Task) []*Task {
 		}
 	}
 }
-
-// RunDeferred runs the deferred tasks now.
-func (g *Group) RunDeferred() {
-	if g != nil && g.batchCount.Load() > 0 {
-		g.beginBatch()
-		g.endBatch(nil)
-	}
-}

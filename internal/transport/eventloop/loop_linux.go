@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/xs"
 	"golang.org/x/sys/unix"
 )
 
@@ -58,21 +57,8 @@ func (l *loop) findReadyConnections() bool {
 		runtime.Gosched()
 		l.scheduledAt = time.Now()
 	}
-	if xs.On(1) {
-		l.poller.mutex.Lock()
-		isOver := l.poller.countBusyLocked() > xs.LoopCap+1
-		l.poller.mutex.Unlock()
-		for isOver && len(l.ready) == 0 {
-			if notifier, isOpen := l.poller.acquireNotifier(l); !isOpen || !l.awaitEvents(notifier) {
-				return false
-			}
-		}
-		if isOver {
-			return true
-		}
-	}
 	l.collectEvents(false)
-	for yieldCount := 0; len(l.ready) == 0 && (yieldCount < maxYieldCount || yieldCount < 12 && xs.On(3)) && l.poller.yielder.tryYield(); yieldCount++ {
+	for yieldCount := 0; len(l.ready) == 0 && yieldCount < maxYieldCount && l.poller.yielder.tryYield(); yieldCount++ {
 		l.collectEvents(false)
 	}
 	for len(l.ready) == 0 {

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/xs"
 	"golang.org/x/sys/unix"
 )
 
@@ -124,7 +123,7 @@ func (p *poller) takeEvents(l *loop, events []unix.EpollEvent, isWaiter bool) {
 	if len(l.ready) == 0 {
 		return
 	}
-	if !p.hasWaiter && !(xs.On(1) && p.countBusyLocked() >= xs.LoopCap) {
+	if !p.hasWaiter {
 		p.appointWaiterLocked()
 	}
 	if p.hasWaiter {
@@ -168,7 +167,7 @@ func (p *poller) acquireNotifier(l *loop) (notifier epollInstance, isOpen bool) 
 	switch p.lagMeter.lag = 0; {
 	case p.isClosed:
 		close(l.appointed)
-	case !p.hasWaiter && !(xs.On(1) && p.countBusyLocked() > xs.LoopCap):
+	case !p.hasWaiter:
 		l.appointed <- p.armNotifierLocked()
 	case !p.hasStandby:
 		p.hasStandby = true
@@ -179,12 +178,4 @@ func (p *poller) acquireNotifier(l *loop) (notifier epollInstance, isOpen bool) 
 	p.mutex.Unlock()
 	notifier, isOpen = <-l.appointed
 	return notifier, isOpen
-}
-
-func (p *poller) countBusyLocked() int {
-	count := p.loopCount - len(p.idleLoops)
-	if p.hasStandby {
-		count--
-	}
-	return count
 }
