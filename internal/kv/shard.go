@@ -44,11 +44,13 @@ type Shard struct {
 	// applyBuffers belongs to the apply goroutine.
 	applyBuffers cache.Buffers
 	valueChanges valueChanges
+	changes      changeIndex
 }
 
 func (s *Store) newShard(state *wire.ShardState) *Shard {
 	shard := &Shard{store: s, cache: s.rowCache.NewShard(), buffer: s.engine.NewWriteBuffer()}
 	shard.valueChanges.initialIndex = state.AppliedIndex
+	shard.changes.initialVersion = state.LastChangeVersion
 	// A part of the next entry may be committed already.
 	shard.recentRecords.floorIndex = state.AppliedIndex + 1
 	shard.hashHeaderNamespaces.Store(state.HashHeaderNamespaces)
@@ -119,14 +121,16 @@ func (s *Store) DestroyShard(shard *Shard, tombstone *wire.Tombstone) error {
 }
 
 func (s *Store) deleteShard(batch *pebble.Batch, shard *Shard) error {
-	descriptor := shard.State().Shard
+	state := shard.State()
+	descriptor := state.Shard
 	if err := batch.Delete(encodeStateKey(descriptor.ShardId), nil); err != nil {
 		return err
 	}
-	if err := deleteExpiryRequests(batch, descriptor.ShardId); err != nil {
+	if err := errors.Join(deleteExpiryRequests(batch, descriptor.ShardId), s.requestErasure(batch, state, state.TimeMs)); err != nil {
 		return err
 	}
-	return s.deleteSegments(batch, descriptor.HashRange, func(segment) bool { return true })
+	_, err := s.deleteSegments(batch, descriptor.HashRange, func(segment) bool { return true })
+	return err
 }
 
 // ErrRangeConflict means that a shard overlaps a stored one, which has yet to apply a split or to be

@@ -2,10 +2,12 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -16,8 +18,16 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// checksumStepBytes is how much Checksum reads between checks of its context.
-const checksumStepBytes = 1 << 20
+const (
+	// checksumStepBytes is how much Checksum reads between two pauses.
+	checksumStepBytes = 256 << 10
+	// checksumPauseFactor is the pause as a multiple of the step's duration. An eighth of a core reads 1 TB a day several times over.
+	checksumPauseFactor = 7
+	// maxChecksumPause keeps one slow step from holding the snapshot for long.
+	maxChecksumPause = 100 * time.Millisecond
+	// unpacedChecksumSteps lets a small shard finish at once.
+	unpacedChecksumSteps = 64
+)
 
 // A Snapshot is a shard's content at one applied index. One goroutine at a time may use it. Any read
 // can fail with ErrSnapshotRevoked.
@@ -85,7 +95,7 @@ func (s *Snapshot) EstimateRemainingBytes() (sizeBytes uint64, err error) {
 		if index == 0 && s.position.nextKey != nil {
 			lower = s.position.nextKey
 		}
-		segmentBytes, err := s.store.db.EstimateDiskUsage(lower, upper)
+		segmentBytes, err := s.store.engine.EstimateDiskUsage(lower, upper)
 		if err != nil {
 			return 0, err
 		}
@@ -100,15 +110,16 @@ func (s *Snapshot) Checksum(ctx context.Context) (uint64, error) {
 	if err := addStateToChecksum(digest, s.state); err != nil {
 		return 0, err
 	}
-	for position := (snapshotPosition{}); !position.isStarted || len(position.segments) > 0; {
-		if err := ctx.Err(); err != nil {
-			return 0, err
-		}
+	for position, stepCount := (snapshotPosition{}), 0; !position.isStarted || len(position.segments) > 0; stepCount++ {
+		startedAt := time.Now()
 		err := s.visitEntries(&position, checksumStepBytes, func(key, value []byte) error {
 			s.slice.YieldIfUsedUp()
 			return addEntryToChecksum(digest, key, value)
 		})
-		if err != nil {
+		if err == nil && stepCount >= unpacedChecksumSteps {
+			time.Sleep(min(checksumPauseFactor*time.Since(startedAt), maxChecksumPause))
+		}
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return 0, err
 		}
 	}
@@ -127,6 +138,10 @@ func addEntryToChecksum(digest *xxhash.Digest, key, value []byte) error {
 		value = header.Value[min(firstVersionOffset, len(header.Value)):]
 	case key[0] == tableRows:
 		value = layout.TrimChecksum(value)
+	case key[0] == tableChanges:
+		if _, err := decodeChangeRecord(key, value); err != nil {
+			return engine.MarkCorruption(fmt.Errorf("key=%x: %w", key, err))
+		}
 	default:
 		stored, err := decodeRecord(key, value)
 		if err != nil {
@@ -192,7 +207,7 @@ func (s *Snapshot) visitSegment(position *snapshotPosition, remainingBytes *int,
 			return err
 		}
 		*remainingBytes -= resultOverheadBytes + len(iterator.Key()) + len(value)
-		isDead := isDroppedKey(s.state, iterator.Key())
+		isDead := isDroppedKey(s.state, iterator.Key()) || isExpiredChange(s.state, iterator.Key())
 		if !isDead && (current == rowSegment || current.table == tableKeyedOpaqueRecords) {
 			// A second fetch of the value would invalidate the first.
 			_, _, isDead, err = filter.examineKey(iterator.Key(), value)
