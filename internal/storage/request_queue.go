@@ -63,6 +63,7 @@ func (n *Node) runRequestWorker() {
 			} else {
 				e.start()
 			}
+			n.config.Loops.RunDeferredTasks()
 		case <-n.scope.Done():
 			return
 		}

@@ -38,6 +38,7 @@ func (r *Replica) canProcessInline(input *inbox) bool {
 func (s *Set) AfterLogSync() {
 	s.config.Peers.Flush()
 	s.startInlinePasses()
+	s.config.Loops.RunDeferredTasks()
 }
 
 // startInlinePasses must follow scheduler.pushInline. On an event loop, the writes of one batch share a proposal.

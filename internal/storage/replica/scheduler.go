@@ -81,6 +81,7 @@ func (s *scheduler) close() {
 func (s *Set) runRaftWorker() {
 	for member := s.scheduler.pop(); member != nil && !s.config.Scope.IsStopped(); member = s.scheduler.pop() {
 		member.processInbox(false)
+		s.config.Loops.RunDeferredTasks()
 	}
 }
 

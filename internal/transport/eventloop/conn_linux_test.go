@@ -187,6 +187,28 @@ func TestDeferredTaskRunsOnceAfterTheHandler(t *testing.T) {
 	}
 }
 
+func TestAnotherGoroutineRunsItsTaskDuringABatch(t *testing.T) {
+	group := NewGroup()
+	conn, peer := connectPair(t, group)
+	started, finish := make(chan struct{}), make(chan struct{})
+	result := startServing(conn, func([]byte) {
+		close(started)
+		<-finish
+	})
+	sendByte(t, peer, 1)
+	receiveValue(t, started)
+	runCount := 0
+	isDeferred := group.Defer(&Task{Run: func() { runCount++ }})
+	group.RunDeferredTasks()
+	earlyRunCount := runCount
+	close(finish)
+	requireNoError(t, peer.Close())
+	_ = receiveValue(t, result)
+	if !isDeferred || earlyRunCount != 1 || runCount != 1 {
+		t.Fatalf("is_deferred=%t, early_run_count=%d and run_count=%d, expected true, 1 and 1", isDeferred, earlyRunCount, runCount)
+	}
+}
+
 func TestBlockedWriteContinuesWithTheReaderAndEndsAtClose(t *testing.T) {
 	conn, peer := connectPair(t, NewGroup())
 	data, writeErrors := bytes.Repeat([]byte("0123456"), 2<<20), make(chan error, 2)

@@ -62,6 +62,19 @@ func (g *Group) Defer(task *Task) bool {
 	return true
 }
 
+// RunDeferredTasks is for a goroutine that is not a loop, and has finished work for which a request waits. What it has deferred
+// would otherwise wait for the batch of a loop, whose thread it may have preempted. It must hold no lock that a task takes.
+func (g *Group) RunDeferredTasks() {
+	if g != nil && g.batchCount.Load() > 0 {
+		buffer := taskBufferPool.Get().(*[]*Task)
+		g.beginBatch()
+		*buffer = g.endBatch(*buffer)
+		taskBufferPool.Put(buffer)
+	}
+}
+
+var taskBufferPool = sync.Pool{New: func() any { return new([]*Task) }}
+
 func (g *Group) beginBatch() { g.batchCount.Add(1) }
 
 // endBatch runs the deferred tasks, and those that they defer. It takes and returns an empty buffer.
