@@ -16,6 +16,9 @@ import (
 // another read arrives and on each tick, because a timer per round would cost more than the round.
 const lateConfirmationAge = 4 * time.Millisecond
 
+// maxUrgentRoundCount bounds the rounds in flight while an urgent read waits. Other reads start a round only if there is none.
+const maxUrgentRoundCount = 3
+
 // TermQuery asks whether a peer's replica has seen no term above Term.
 type TermQuery struct {
 	ShardID, ReplicaID, Term uint64
@@ -53,15 +56,22 @@ type Read interface {
 }
 
 // confirmer asks one peer whether it has seen a term above this node's, for all shards with waiting
-// reads in one message. One round is in flight at a time. A read joins only a round that has not
+// reads in one message. A read joins only a round that has not
 // been sent, because an earlier answer says nothing about the moment at which the read arrived.
 type confirmer struct {
 	mutex   sync.Mutex
 	waiting []Read
 	// hedgedCount is the length of the prefix of waiting that has asked the other voters.
 	hedgedCount int
-	inFlight    *confirmRound
-	startTask   eventloop.Task
+	// isUrgent means that a read in waiting came from RequestUrgentConfirmation.
+	isUrgent bool
+	// inFlight is in the order of sending.
+	inFlight  []*confirmRound
+	startTask eventloop.Task
+}
+
+func (c *confirmer) canStartRoundLocked() bool {
+	return len(c.waiting) > 0 && (len(c.inFlight) == 0 || c.isUrgent && len(c.inFlight) < maxUrgentRoundCount)
 }
 
 type confirmRound struct {
@@ -74,14 +84,23 @@ type confirmRound struct {
 }
 
 // RequestConfirmation calls read.RecordConfirmations exactly once.
-func (p *Peer) RequestConfirmation(read Read) {
-	p.confirmer.mutex.Lock()
-	p.confirmer.waiting = append(p.confirmer.waiting, read)
-	isBusy := p.confirmer.inFlight != nil
-	p.confirmer.mutex.Unlock()
+func (p *Peer) RequestConfirmation(read Read) { p.addRead(read, false) }
+
+// RequestUrgentConfirmation is RequestConfirmation for a caller that does no other work meanwhile. It does not wait for the
+// round in flight, which costs more messages.
+func (p *Peer) RequestUrgentConfirmation(read Read) { p.addRead(read, true) }
+
+func (p *Peer) addRead(read Read, isUrgent bool) {
+	c := &p.confirmer
+	c.mutex.Lock()
+	c.waiting = append(c.waiting, read)
+	c.isUrgent = c.isUrgent || isUrgent
+	canStart, isBusy := c.canStartRoundLocked(), len(c.inFlight) > 0
+	c.mutex.Unlock()
 	if isBusy {
 		p.hedgeLateConfirmations()
-	} else {
+	}
+	if canStart {
 		p.scheduleConfirmRound()
 	}
 }
@@ -99,10 +118,12 @@ func (p *Peer) hedgeLateConfirmations() {
 	c := &p.confirmer
 	c.mutex.Lock()
 	var hedged []Read
-	if c.inFlight != nil && p.set.config.Scope.GetUptime()-c.inFlight.startedAt > lateConfirmationAge {
-		if !c.inFlight.hedged {
-			c.inFlight.hedged = true
-			hedged = slices.Clone(c.inFlight.reads)
+	if len(c.inFlight) > 0 && p.set.config.Scope.GetUptime()-c.inFlight[0].startedAt > lateConfirmationAge {
+		for _, round := range c.inFlight {
+			if !round.hedged {
+				round.hedged = true
+				hedged = append(hedged, round.reads...)
+			}
 		}
 		hedged = append(hedged, c.waiting[c.hedgedCount:]...)
 		c.hedgedCount = len(c.waiting)
@@ -116,12 +137,13 @@ func (p *Peer) hedgeLateConfirmations() {
 func (p *Peer) startConfirmRound() {
 	c := &p.confirmer
 	c.mutex.Lock()
-	if c.inFlight != nil || len(c.waiting) == 0 {
+	if !c.canStartRoundLocked() {
 		c.mutex.Unlock()
 		return
 	}
 	round := &confirmRound{reads: c.waiting, startedAt: p.set.config.Scope.GetUptime()}
-	c.inFlight, c.waiting, c.hedgedCount = round, nil, 0
+	c.inFlight = append(c.inFlight, round)
+	c.waiting, c.hedgedCount, c.isUrgent = nil, 0, false
 
 	var queries []TermQuery
 	for _, read := range round.reads {
@@ -150,10 +172,14 @@ func (p *Peer) startConfirmRound() {
 
 // finishConfirmRound delivers the answers. response is nil if the round failed.
 func (p *Peer) finishConfirmRound(round *confirmRound, response *wire.ConfirmTermsResponse) {
-	p.confirmer.mutex.Lock()
-	p.confirmer.inFlight = nil
-	p.confirmer.mutex.Unlock()
-	p.scheduleConfirmRound()
+	c := &p.confirmer
+	c.mutex.Lock()
+	c.inFlight = slices.DeleteFunc(c.inFlight, func(other *confirmRound) bool { return other == round })
+	canStart := c.canStartRoundLocked()
+	c.mutex.Unlock()
+	if canStart {
+		p.scheduleConfirmRound()
+	}
 	p.set.config.ConfirmRounds.Inc()
 	round.confirmations.confirmed, round.confirmations.TimeMs = response.GetConfirmed(), response.GetTimeMs()
 	round.confirmations.IsAnswered = response != nil
@@ -165,10 +191,14 @@ func (p *Peer) finishConfirmRound(round *confirmRound, response *wire.ConfirmTer
 // abortConfirmations fails the reads that wait for a peer that is no longer live.
 func (p *Peer) abortConfirmations() {
 	p.confirmer.mutex.Lock()
-	round := p.confirmer.inFlight
-	cancelled := round != nil && round.started && round.pending.Cancel()
+	var cancelled []*confirmRound
+	for _, round := range p.confirmer.inFlight {
+		if round.started && round.pending.Cancel() {
+			cancelled = append(cancelled, round)
+		}
+	}
 	p.confirmer.mutex.Unlock()
-	if cancelled {
+	for _, round := range cancelled {
 		p.finishConfirmRound(round, nil)
 	}
 }

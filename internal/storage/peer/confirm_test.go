@@ -60,3 +60,36 @@ func TestReadFromSilentPeerIsHedgedAndThenFailsOnce(t *testing.T) {
 		}
 	})
 }
+
+func (f *fixture) startUrgentRead() *termRead {
+	read := &termRead{query: TermQuery{ShardID: 1, ReplicaID: 1, Term: 1}, answers: make(chan bool, 2)}
+	f.remote.RequestUrgentConfirmation(read)
+	return read
+}
+
+func TestUrgentReadDoesNotWaitForTheRoundInFlight(t *testing.T) {
+	runWithPeer(t, func(t *testing.T, f *fixture) {
+		f.startRead(1)
+		time.Sleep(oneWayDelay / 2)
+		startedAt := time.Now()
+		if isConfirmed := <-f.startUrgentRead().answers; !isConfirmed || time.Since(startedAt) > 2*oneWayDelay {
+			t.Errorf("is_confirmed=%t after %s, expected true after one round trip of %s", isConfirmed, time.Since(startedAt), 2*oneWayDelay)
+		}
+	})
+}
+
+func TestUrgentReadsFromSilentPeerAreHedgedAndThenFailOnce(t *testing.T) {
+	runWithPeer(t, func(t *testing.T, f *fixture) {
+		f.network.Pause("remote")
+		var reads []*termRead
+		for range maxUrgentRoundCount + 2 {
+			reads = append(reads, f.startUrgentRead())
+		}
+		f.runTicks(time.Second)
+		for index, read := range reads {
+			if answerCount := len(read.answers); !read.isHedged.Load() || answerCount != 1 || <-read.answers {
+				t.Errorf("read %d: is_hedged=%t and answer_count=%d, expected a hedge and one failure", index, read.isHedged.Load(), answerCount)
+			}
+		}
+	})
+}

@@ -86,7 +86,7 @@ func (p *clockProbe) askVoters(asksAll bool) {
 	p.isDone = p.isDone || isExhausted && asksAll
 	p.mutex.Unlock()
 	for _, remote := range added {
-		remote.RequestConfirmation(p)
+		remote.RequestUrgentConfirmation(p)
 	}
 	switch {
 	case !isExhausted:
