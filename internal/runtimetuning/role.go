@@ -1,5 +1,7 @@
 package runtimetuning
 
+import "runtime"
+
 // TuneGateway configures a gateway's process.
 func TuneGateway() { gatewayGCPolicy.apply() }
 
@@ -13,6 +15,5 @@ func TuneStorage(cacheBytes int64) (cpuCount int) {
 	return addSchedulerSlots()
 }
 
-// TuneGenerator configures a process that offers load. By default it would collect ten times a second, and each
-// collection stops all its clients at once, unlike those of separate processes.
-func TuneGenerator() { generatorGCPolicy.apply() }
+// TuneGenerator configures a process that offers load.
+func TuneGenerator() { newGeneratorGCPolicy(int64(runtime.GOMAXPROCS(0))).apply() }

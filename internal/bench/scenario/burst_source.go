@@ -125,8 +125,6 @@ func ServeSource(ctx context.Context, input io.Reader, output, progress io.Write
 		}
 		runtime.GOMAXPROCS(len(job.CPUs))
 	}
-	ballast := make([]byte, runtime.GOMAXPROCS(0)*ballastBytesPerCPU)
-	defer runtime.KeepAlive(ballast)
 	// The baseline's clients only preload and read back here.
 	preloadSpec := *job.Spec
 	preloadSpec.Clients = 1

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime"
 	"strings"
 	"time"
 
@@ -53,8 +52,6 @@ func Generate(ctx context.Context, spec *Spec, options GenerateOptions) error {
 	if err != nil {
 		return err
 	}
-	ballast := make([]byte, runtime.GOMAXPROCS(0)*ballastBytesPerCPU)
-	defer runtime.KeepAlive(ballast)
 	generator := distributed.Generator{
 		Run: distributed.Run{
 			Name: options.Name, Parameters: string(parameters), Seed: options.Seed,

@@ -37,11 +37,6 @@ var kinds = map[string]func(context.Context, *environment) (report.Report, error
 	"soak":        onKvgate(runSoak),
 }
 
-// ballastBytesPerCPU is added to the live heap. The generator's own heap is small while responses
-// are allocated at gigabytes per second, so the default GC target would collect many times a second.
-// Unlike a high GOGC, a ballast does not multiply the heap of an overloaded run.
-const ballastBytesPerCPU = 16 << 20
-
 // Options are the settings of a run that are not part of the scenario.
 type Options struct {
 	// Name is the scenario's name or path, for the report.
@@ -90,8 +85,6 @@ func Run(ctx context.Context, spec *Spec, options Options) (report.Report, error
 			return nil, err
 		}
 	}
-	ballast := make([]byte, cpuCount*ballastBytesPerCPU) // Never touched, so never resident.
-	defer runtime.KeepAlive(ballast)
 
 	env := &environment{Options: options, spec: spec, cpuCount: cpuCount}
 	result, err := kinds[spec.Kind](ctx, env)
