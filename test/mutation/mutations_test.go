@@ -34,7 +34,7 @@ var (
 			"internal/kv/request.go", "return result, b.recordResult(&address, operation, result)", "return result, nil",
 		}}},
 		{"vote_below_floor", lostWritePromises, []substitution{{
-			"internal/storage/replica/election.go", "return !r.isBelowFloor() || !isLogBefore(candidate, r.floor), nil", "return true, nil",
+			"internal/storage/replica/raft_input.go", "return !r.isBelowFloor() || !isLogBefore(candidate, r.floor), nil", "return true, nil",
 		}}},
 		{"ignore_floor", lostWritePromises, []substitution{{
 			"internal/storage/replica/recovery.go", "r.recovery, r.floor = nil, floor", "r.recovery, r.floor = nil, nil",

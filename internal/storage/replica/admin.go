@@ -85,7 +85,7 @@ func (r *Replica) changeReplicas(step *wire.ChangeReplicas) (*wire.AdminResponse
 	}
 	done := r.proposeDescriptor(next)
 	if r.proposals.change != nil && step.PromoteReplicaId == 0 {
-		r.proposals.change.lostVoterID, r.election.reportOutdated = step.DemoteReplicaId, true
+		r.proposals.change.lostVoterID, r.isReportOutdated = step.DemoteReplicaId, true
 	}
 	return nil, done
 }

@@ -38,11 +38,11 @@ func (r *Replica) proposeFeedCommand(current *Leadership) bool {
 	hour := selectFirstKeptHour(kv.ListChangeHours(state), state.TimeMs, r.getSpacePressure(current))
 	switch {
 	case hour == 0:
-		r.election.trimAt = 0
-	case r.election.trimAt == 0:
-		r.election.trimAt = r.now + trimInterval
-	case r.now >= r.election.trimAt:
-		r.election.trimAt = 0
+		r.leading.trimAt = 0
+	case r.leading.trimAt == 0:
+		r.leading.trimAt = r.now + trimInterval
+	case r.now >= r.leading.trimAt:
+		r.leading.trimAt = 0
 		r.logger.Warn("deleting changes early to free disk space", "first_kept_hour", time.UnixMilli(int64(uint64(hour)*hourMs)).UTC())
 		r.propose(current, &proposal{command: &wire.Command{FirstKeptChangeHour: hour}})
 		return true

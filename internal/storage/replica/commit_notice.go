@@ -14,7 +14,7 @@ import (
 // Raft's heartbeats sends no notices. See journal/fewer-frames.md.
 
 func (r *Replica) scheduleCommitNotices() {
-	r.election.needsCommitNotices = true
+	r.leading.heartbeats.NeedsCommitNotices = true
 	r.scheduleTick(activeTickInterval)
 }
 
@@ -30,7 +30,7 @@ func (r *Replica) enqueueCommitNotices() bool {
 			})
 		}
 	})
-	r.election.needsCommitNotices = appliedIndex < commitIndex
+	r.leading.heartbeats.NeedsCommitNotices = appliedIndex < commitIndex
 	return isEnqueued
 }
 

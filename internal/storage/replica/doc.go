@@ -5,8 +5,8 @@
 // answered (proposal.go, ready.go, apply.go). A replica knows its node only through Config and Host.
 //
 // Invariants:
-//   - A replica's Raft state belongs to the one goroutine that is processing its inbox, which is a
-//     worker or runs an inline pass (inline_pass.go). Other goroutines use its atomically published fields.
+//   - A replica's Raft state belongs to the one goroutine that is in its pass (pass.go), which is a
+//     worker or an event loop (inline_pass.go). Other goroutines use its atomically published fields.
 //   - Only the leader answers a write, and only after applying it, so the leader's applied state
 //     contains every acknowledged write and a read never waits for an apply.
 //   - A write is refused only before it is proposed. Afterwards its result is the applied one or
@@ -17,6 +17,6 @@
 //   - A shard that continues without lost nodes reuses none of their terms, key versions or replica IDs (generation.go).
 //   - The hash ranges of a node's replicas with data never overlap. Every replica whose log has a
 //     committed split applies it, so a majority holds the child's data (split.go).
-//   - The failure detector of package peer starts elections (election.go), and package health decides
+//   - The failure detector of package peer starts elections (package election), and package health decides
 //     who may lead (eviction.go). No clock decides whether a read is current (read_evidence.go).
 package replica

@@ -40,21 +40,17 @@ func (r *Replica) takeOverFromUnusableLeader() {
 	condition := r.getPeer(leaderID).GetState().GetCondition()
 	if !health.IsUnusable(condition) || !health.IsEvicted(condition, r.findWorstCondition(leaderID)) ||
 		!r.mayCampaign() || !r.hasLiveQuorumWithout(leaderID) {
-		r.election.takeoverAt = 0
+		r.following.campaigns.CancelTakeover()
 		return
 	}
-	if r.election.takeoverAt == 0 {
-		r.election.lostLeaderID = leaderID
-		r.election.takeoverAt = max(r.now+health.TakeoverDelay, r.election.minTakeoverAt) + r.getCampaignTurn()
-	}
+	takeoverAt := r.following.campaigns.ScheduleTakeover(r.now+health.TakeoverDelay, leaderID, r.describeCandidate())
 	// A replica that lacks a committed entry cannot win.
-	if r.now < r.election.takeoverAt || r.getLastIndex() < r.election.leaderCommitIndex {
-		r.scheduleTick(max(r.election.takeoverAt-r.now, lifecycle.TickInterval))
+	if r.now < takeoverAt || r.getLastIndex() < r.following.leader.CommitIndex {
+		r.scheduleTick(max(takeoverAt-r.now, lifecycle.TickInterval))
 		return
 	}
 	r.logger.Info("taking over from a leader that gateways cannot use", "condition", condition.Name())
-	// If only that leader can win, a slow shard is better than one election after another.
-	r.election.takeoverAt, r.election.minTakeoverAt = 0, r.now+maxCampaignInterval
+	r.following.campaigns.RecordTakeover(r.now)
 	r.step(&raftpb.Message{Type: new(raftpb.MsgTimeoutNow), From: &leaderID, To: new(r.ID), Term: new(r.status.GetTerm())})
 }
 

@@ -56,7 +56,9 @@ func (r *Replica) applyForcedReconfiguration(request *wire.ForceReconfiguration)
 	r.reconcileLog()
 	clear(r.nodeIDs)
 	r.learnReplicas(r.GetDescriptor())
-	r.election, r.committedFloor = electionState{}, nil
+	r.following = followerState{}
+	r.leading = leaderState{}
+	r.committedFloor = nil
 	// The floor query creates the new voter, which can vote before it has received a snapshot.
 	r.restartRecovery()
 	r.publishReport()

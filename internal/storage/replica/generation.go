@@ -46,7 +46,7 @@ func (r *Replica) raiseTerm(generation uint64) {
 
 // forgetLeaderIndexes follows a change of generation. The indexes that an earlier leader reported may be used again.
 func (r *Replica) forgetLeaderIndexes() {
-	r.election.leaderCommitIndex = 0
+	r.following.leader.CommitIndex = 0
 	r.quorumReads.leaderAppliedIndex.Store(0)
 }
 
@@ -56,7 +56,7 @@ func (r *Replica) enterGeneration() {
 	if !r.canPropose() || current.Term/wire.ForcedTermMargin <= current.Descriptor.GetGeneration() {
 		return
 	}
-	if r.election.versionRaiseTerm != current.Term {
+	if r.leading.versionRaiseTerm != current.Term {
 		// trust-survivors has checked the release of every live replica.
 		r.proposals.entryVersion = max(r.proposals.entryVersion, wire.RuleMinLastVersion.GetEntryVersion())
 		inFlightCount := len(r.proposals.inFlight)
@@ -65,7 +65,7 @@ func (r *Replica) enterGeneration() {
 			r.refuseQueued(r.BuildNotLeader())
 			return
 		}
-		r.election.versionRaiseTerm = current.Term
+		r.leading.versionRaiseTerm = current.Term
 	}
 	if current.Descriptor.IsJoint() {
 		return

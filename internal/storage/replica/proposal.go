@@ -15,7 +15,7 @@ import (
 )
 
 // maxInFlightProposals makes writes that arrive during replication share the next entry. An entry
-// costs far more than a write in it, but with two a sixth of the writes waited at a moderate load (journal/hand-offs.md).
+// costs far more than a write in it, but a limit of two delays writes at a moderate load (journal/hand-offs.md).
 const maxInFlightProposals = 4
 
 // refusalRetryAfter is the hint for a write that leaves the queue without being proposed.

@@ -48,9 +48,9 @@ func (r *Replica) startRaft() {
 	r.rawNode, r.deferred = rawNode, deferredApply{}
 	r.quorumReads.touches.reset(r.getLastIndex())
 	// A term from the disk or from a floor can be of any age, so its votes are not awaited.
-	termStartedAt := r.election.termStartedAt
+	termStartedAt := r.following.termStartedAt
 	r.publishStatus()
-	r.election.termStartedAt = termStartedAt
+	r.following.termStartedAt = termStartedAt
 }
 
 // reconcileLog makes the log continue from the applied state, which may be ahead of it or on

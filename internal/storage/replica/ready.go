@@ -34,7 +34,7 @@ func (r *Replica) advanceRaft(mode applyMode) error {
 			return err
 		}
 		if !hasReady && !hasApplied {
-			r.election.isProbing = false
+			r.leading.isProbing = false
 			return nil
 		}
 	}
@@ -80,7 +80,7 @@ func (r *Replica) publishStatus() {
 	if serving && (current == nil || current.Descriptor.ConfigIndex != state.Shard.ConfigIndex) {
 		r.leadership.Store(r.newLeadership(term, state.Shard))
 		r.host.ObserveLeadershipChange()
-		r.election.reportOutdated = true
+		r.isReportOutdated = true
 		if current == nil {
 			// The log has been applied, so a time from a truncated entry can be forgotten.
 			r.quorumReads.touches.timeMs.Store(state.TimeMs)
@@ -94,7 +94,7 @@ func (r *Replica) publishStatus() {
 	r.publishReadVoters(state)
 	r.term.Store(term)
 	if previous.GetTerm() != term {
-		r.election.termStartedAt = r.now
+		r.following.termStartedAt = r.now
 	}
 	if previous.SoftState != r.status.SoftState || previous.GetTerm() != term {
 		r.observeRoleChange()
@@ -148,9 +148,7 @@ func (r *Replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Messa
 			outgoing.remote.Enqueue(outgoing.message)
 		}
 		if len(local) > 0 {
-			r.inboxMutex.Lock()
-			r.inbox.durable = append(r.inbox.durable, local...)
-			r.unlockAndScheduleInline()
+			r.addInlineInput(func(waiting *inbox) { waiting.durable = append(waiting.durable, local...) })
 		}
 	})
 }
@@ -187,7 +185,7 @@ func (r *Replica) isLargeProbe(message *raftpb.Message) bool {
 // client waits for a follower to apply, so the next entry or heartbeat carries that instead. The sender of a
 // checksum command does wait for every follower.
 func (r *Replica) isCommitNotice(message *raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !r.election.isProbing && r.canPropose() &&
+	return message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !r.leading.isProbing && r.canPropose() &&
 		!slices.ContainsFunc(r.proposals.inFlight, func(own *proposal) bool { return own.command.ComputeChecksum })
 }
 

@@ -254,7 +254,7 @@ func (r *Replica) applyConfigurationChange(entry *raftpb.Entry) error {
 	if next != nil {
 		// A leader that applies its own demotion steps down silently, on a node that stays live.
 		if previous.FindReplica(r.status.Lead).IsVoter() && !next.FindReplica(r.status.Lead).IsVoter() {
-			r.election.leaderContactAt = r.now - leaderSilenceTimeout
+			r.following.leader.Expire(r.now)
 		}
 		batch.SetDescriptor(next)
 		r.learnReplicas(next)
@@ -278,7 +278,8 @@ func (r *Replica) applyConfigurationChange(entry *raftpb.Entry) error {
 		r.logger.Debug("configuration applied", "config_index", next.ConfigIndex, "replicas", next.Replicas)
 	}
 	r.finishChange(outcome)
-	r.election.reportOutdated, r.election.needsHeartbeat = true, true
+	r.isReportOutdated = true
+	r.leading.heartbeats.NeedsHeartbeat = true
 	r.scheduleTick(0)
 	return nil
 }

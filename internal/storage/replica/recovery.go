@@ -94,7 +94,7 @@ func (r *Replica) answerFloorQuery(query peer.Message) error {
 	remote := r.config.Peers.Get(query.Sender.ID)
 	r.log.Append(r.log.HardState(), nil, func() { remote.Enqueue(reply) })
 	if r.leadership.Load() != nil {
-		r.election.needsHeartbeat = true
+		r.leading.heartbeats.NeedsHeartbeat = true
 		r.scheduleTick(0)
 	}
 	return nil
@@ -214,7 +214,7 @@ func (r *Replica) finishRecoveryIfCovered() error {
 	r.updateWitness()
 	r.startRaft()
 	// The next tick ends the backoff of campaigns that an earlier floor prevented.
-	r.election.hadLiveQuorum = false
+	r.following.campaigns.SetLiveQuorum(false)
 	r.scheduleTick(0)
 	return r.receiveDeferredPreVote()
 }
@@ -223,7 +223,7 @@ func (r *Replica) finishRecoveryIfCovered() error {
 func (r *Replica) isBelowFloor() bool {
 	if r.floor != nil && !isLogBefore(r.getLogPosition(r.getLastIndex()), r.floor) {
 		r.floor, r.committedFloor = nil, nil
-		r.election.reportOutdated = true
+		r.isReportOutdated = true
 	}
 	return r.floor != nil
 }
@@ -254,7 +254,7 @@ func (r *Replica) trustSurvivors(request *wire.TrustSurvivors) *wire.AdminRespon
 	r.lostNodeIDs = slices.Clone(request.LostNodeIds)
 	r.raiseTerm(request.Generation)
 	// The tick ends the backoff of the campaigns that the wait made fail.
-	r.election.hadLiveQuorum = false
+	r.following.campaigns.SetLiveQuorum(false)
 	r.scheduleTick(0)
 	r.publishReport()
 	return &wire.AdminResponse{}
@@ -267,12 +267,12 @@ func (r *Replica) refreshUnreachedFloor() bool {
 	isUnreachableVoter := func(member *wire.Replica) bool { return member.IsVoter() && !r.isReplicaLive(member) }
 	switch {
 	case !r.isBelowFloor() || slices.ContainsFunc(r.GetDescriptor().GetReplicas(), isUnreachableVoter):
-		r.election.floorRefreshAt = 0
-	case r.election.floorRefreshAt == 0:
-		r.election.floorRefreshAt = r.now + floorRefreshDelay
-	case r.now >= r.election.floorRefreshAt:
+		r.following.floorRefreshAt = 0
+	case r.following.floorRefreshAt == 0:
+		r.following.floorRefreshAt = r.now + floorRefreshDelay
+	case r.now >= r.following.floorRefreshAt:
 		r.logger.Warn("floor is unreached although every voter is live; asking again", "floor", r.floor)
-		r.election.floorRefreshAt = 0
+		r.following.floorRefreshAt = 0
 		r.restartRecovery()
 		return true
 	}

@@ -26,7 +26,7 @@ type commitSamples struct {
 
 // listLaggingReplicaIDs requires a leader.
 func (r *Replica) listLaggingReplicaIDs() (replicaIDs []uint64) {
-	samples := &r.election.commitSamples
+	samples := &r.leading.commitSamples
 	if r.now-samples.sampledAt >= maxReplicationDelay {
 		*samples = commitSamples{olderIndex: samples.newerIndex, newerIndex: r.status.GetCommit(), sampledAt: r.now}
 	}
@@ -58,7 +58,7 @@ func (r *Replica) deferDemotionReport(previous *wire.ShardDescriptor) {
 	r.log.Append(r.log.HardState(), nil, func() {
 		r.enqueueTask(func() {
 			if r.unsyncedDemotion == demotion {
-				r.unsyncedDemotion, r.election.reportOutdated = nil, true
+				r.unsyncedDemotion, r.isReportOutdated = nil, true
 			}
 		})
 	})
@@ -76,7 +76,7 @@ func (r *Replica) getReportedDescriptor() *wire.ShardDescriptor {
 // publishReport stores the replica's part of the node report, so that a report never waits for a
 // worker.
 func (r *Replica) publishReport() {
-	r.election.reportOutdated = false
+	r.isReportOutdated = false
 	if r.isDestroyed() {
 		return
 	}
@@ -100,7 +100,7 @@ func (r *Replica) publishReport() {
 	}
 	report.LeaderNodeId = r.nodeIDs[r.status.Lead]
 	report.CaughtUp = !r.isBelowFloor() && state.GetAppliedTerm() == report.Term &&
-		report.AppliedIndex+maxCaughtUpLag >= r.election.leaderCommitIndex
+		report.AppliedIndex+maxCaughtUpLag >= r.following.leader.CommitIndex
 	if current := r.leadership.Load(); current != nil {
 		report.Serving, report.LaggingReplicaIds = current.HasLiveQuorum(), r.listLaggingReplicaIDs()
 		for _, member := range current.Descriptor.Replicas {

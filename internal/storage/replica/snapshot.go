@@ -62,17 +62,17 @@ func (r *Replica) isLeaderInTerm(term uint64) bool {
 // sendReplacementSnapshot offers the shard's current rows to a follower whose disk is critical. That
 // follower is sent no entries, so it would otherwise never receive the deletes that free its disk.
 func (r *Replica) sendReplacementSnapshot(remote *peer.Peer, followerID uint64) {
-	if r.election.isReplacing || r.now < r.election.nextReplacementAt {
+	if r.leading.isReplacing || r.now < r.leading.nextReplacementAt {
 		return
 	}
-	r.election.isReplacing = true
+	r.leading.isReplacing = true
 	term := r.status.GetTerm()
 	r.config.Scope.Spawn(func() {
 		if err := r.sendSnapshot(remote, followerID, term); err != nil {
 			r.logger.Debug("replacement snapshot failed", "follower_replica_id", followerID, "error", err)
 		}
 		r.enqueueTask(func() {
-			r.election.isReplacing, r.election.nextReplacementAt = false, r.now+ReplacementSnapshotInterval
+			r.leading.isReplacing, r.leading.nextReplacementAt = false, r.now+ReplacementSnapshotInterval
 		})
 	})
 }

@@ -115,16 +115,16 @@ func (r *Replica) adoptChild(child *kv.Shard, leadsParent bool) error {
 		}
 	}
 	r.scheduleTick(0)
-	r.election.reportOutdated = true
+	r.isReportOutdated = true
 	if r.rawNode == nil {
 		return nil
 	}
 	if leadsParent && r.status.GetTerm() == child.State().AppliedTerm {
-		r.election.hadLiveQuorum = true
+		r.following.campaigns.SetLiveQuorum(true)
 		r.campaign()
 		return nil
 	}
-	r.election.firstCampaignAt = r.now + childCampaignDelay
+	r.following.campaigns.DelayFirstCampaign(r.now + childCampaignDelay)
 	return r.receiveDeferredPreVote()
 }
 
