@@ -146,6 +146,7 @@ linters:
             - github.com/kiwave/kvgate/internal/raftlog
             - github.com/kiwave/kvgate/internal/storage/lifecycle
             - github.com/kiwave/kvgate/internal/storage/peer
+            - github.com/kiwave/kvgate/internal/storage/replica/election
             - github.com/kiwave/kvgate/internal/storage/snapshot
             - github.com/kiwave/kvgate/internal/transport
             - github.com/kiwave/kvgate/internal/wire
