@@ -47,6 +47,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Transport](transport.md)
 - [Event loops](event-loops.md)
 - [Wake-ups and the cost of a frame](wake-ups.md)
+- [Hand-offs, hedges and huge pages](hand-offs.md)
 - [Single SDK calls](single-calls.md)
 - [Batch order through resends](batch-order.md)
 - [Dead connections and connection caps](liveness.md)
