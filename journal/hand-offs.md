@@ -20,7 +20,7 @@ The least is for actions that share no frame: 12 stages, 122 frames and 6 log en
 | Log syncs | | | 11; 2 | 9 |
 | All system calls | 108; 26 | 459; 58 | 871; 86 | 36, 126, 230 |
 | Context switches | 36; 4 | 87; 7 | 237; 19 | 12, 42, 95 |
-| Allocated at saturation | | 130 objects, 18 KB | 520 objects, 120 KB | 45 KB of log entries |
+| Allocated at saturation | | 530 objects, 65 KB | 1,030 objects, 235 KB | 45 KB of log entries |
 
 The unloaded column of storage includes its idle work. Sends are at the protocol's minimum, and the other system calls are four times theirs, but each of those takes about 1 µs.
 At saturation the allocator has 7% of all samples, the pools 3%, copies 3% and Go's scheduler 6%. No function outside the kernel has more than 3%.
