@@ -27,3 +27,21 @@ func TestGCHeadroomFollowsTheAllocationRate(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewayHasHugePagesOnlyWhileItIsBusyAndBelowItsLimit(t *testing.T) {
+	for _, test := range []struct {
+		name             string
+		policy           gcPolicy
+		liveMiB, goalMiB int64
+		expected         bool
+	}{
+		{"idle gateway", gatewayGCPolicy, 2, 4, false},
+		{"busy gateway", gatewayGCPolicy, 8, 88, true},
+		{"gateway at its memory limit", gatewayGCPolicy, 110, 150, false},
+		{"idle storage node", newStorageGCPolicy(1 << 30), 400, 448, true},
+	} {
+		if usesHugePages := test.policy.usesHugePages(test.liveMiB<<20, test.goalMiB<<20); usesHugePages != test.expected {
+			t.Errorf("%s: uses_huge_pages=%t, expected %t", test.name, usesHugePages, test.expected)
+		}
+	}
+}

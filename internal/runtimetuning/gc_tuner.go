@@ -27,7 +27,7 @@ func newGCTuner(policy gcPolicy) *gcTuner {
 	t := &gcTuner{policy: policy, isPercentFixed: os.Getenv("GOGC") != "", percent: 100}
 	if policy.hugePageBytes > 0 {
 		t.heap = mapHeapRegion(policy.hugePageBytes)
-		t.heap.setHugePages(policy.minHugePageHeadroomBytes == 0)
+		t.heap.setHugePages(policy.usesHugePages(0, 0))
 	}
 	samples := []metrics.Sample{{Name: allocatedBytesMetric}}
 	metrics.Read(samples)
@@ -47,8 +47,7 @@ func (t *gcTuner) handleCollection() {
 		t.adjustPercent()
 	}
 	if t.heap != nil {
-		liveBytes, goalBytes := readHeapSizes()
-		t.heap.setHugePages(max(goalBytes-liveBytes, 0) >= t.policy.minHugePageHeadroomBytes)
+		t.heap.setHugePages(t.policy.usesHugePages(readHeapSizes()))
 	}
 	t.scheduleAdjustment()
 }
