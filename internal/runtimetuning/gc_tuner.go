@@ -27,7 +27,7 @@ func newGCTuner(policy gcPolicy) *gcTuner {
 	t := &gcTuner{policy: policy, isPercentFixed: os.Getenv("GOGC") != "", percent: 100}
 	if policy.hugePageBytes > 0 {
 		t.heap = mapHeapRegion(policy.hugePageBytes)
-		t.heap.setHugePages(policy.usesHugePages(0, 0))
+		t.updateHugePages()
 	}
 	samples := []metrics.Sample{{Name: allocatedBytesMetric}}
 	metrics.Read(samples)
@@ -47,9 +47,16 @@ func (t *gcTuner) handleCollection() {
 		t.adjustPercent()
 	}
 	if t.heap != nil {
-		t.heap.setHugePages(t.policy.usesHugePages(readHeapSizes()))
+		t.updateHugePages()
 	}
 	t.scheduleAdjustment()
+}
+
+func (t *gcTuner) updateHugePages() {
+	// Under a memory limit, a prefault would undo the runtime's release of pages, and raise the peak by about 10 MiB.
+	if t.heap.setHugePages(t.policy.usesHugePages(readHeapSizes())) && t.policy.memoryLimitBytes == 0 {
+		t.heap.startPrefault()
+	}
 }
 
 func (t *gcTuner) adjustPercent() {

@@ -6,4 +6,6 @@ type heapRegion struct{}
 
 func mapHeapRegion(int64) *heapRegion { return &heapRegion{} }
 
-func (*heapRegion) setHugePages(bool) {}
+func (*heapRegion) setHugePages(bool) bool { return false }
+
+func (*heapRegion) startPrefault() {}
