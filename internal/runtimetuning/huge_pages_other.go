@@ -2,4 +2,10 @@
 
 package runtimetuning
 
-func adviseHugePages(int64) {}
+type heapRegion struct{}
+
+func mapHeapRegion(int64) *heapRegion { return &heapRegion{} }
+
+func (*heapRegion) setHugePages(bool) bool { return false }
+
+func (*heapRegion) startPrefault() {}
