@@ -8,10 +8,7 @@
 //   - Yielding slows no work by more than a fixed factor, however busy the CPUs are.
 package background
 
-import (
-	"github.com/kiwave/kvgate/internal/xs"
-	"time"
-)
+import "time"
 
 const (
 	// SliceTime is how long background work keeps a CPU.
@@ -34,7 +31,7 @@ type Slice struct {
 
 // IsUsedUp reports whether the work must yield. That is true of the zero value.
 func (s *Slice) IsUsedUp() bool {
-	return s != nil && (time.Since(s.startedAt) >= SliceTime || time.Since(s.startedAt) >= SliceTime/4 && xs.On(2))
+	return s != nil && time.Since(s.startedAt) >= SliceTime
 }
 
 // YieldIfUsedUp starts the next slice after the threads that wait for this CPU. No request may wait for the caller.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
-	"github.com/kiwave/kvgate/internal/transport/eventloop"
 )
 
 // maxInlineOperations bounds the time that one request takes from an event loop, at about 300 µs.
@@ -46,7 +45,6 @@ func (e *execution) runOnWorker(work func()) {
 		work()
 		return
 	}
-	eventloop.HandOff.Store(true)
 	e.diskWork = work
 	select {
 	case e.node.requests <- e:

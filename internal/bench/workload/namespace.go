@@ -12,7 +12,8 @@ func (s *Spec) GetNamespace() *wire.Namespace {
 		return &wire.Namespace{Name: DefaultNamespace}
 	}
 	return &wire.Namespace{
-		Name:     "kvbench-declared",
-		ShardKey: &wire.ShardKey{Separator: "/", Field: 3},
+		Name:           "kvbench-declared",
+		ShardKey:       &wire.ShardKey{Separator: "/", Field: 3},
+		CachedPrefixes: []string{"flags/", "history-", "shared/"},
 	}
 }

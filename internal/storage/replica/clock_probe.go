@@ -7,7 +7,6 @@ import (
 
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
-	"github.com/kiwave/kvgate/internal/xs"
 )
 
 // A clockProbe holds an operation that starts a TTL until another voter has read its clock. A pause of the leader's machine can stop
@@ -46,7 +45,7 @@ func (r *Replica) submitPrefetchedWrite(write *Write) {
 // ProbeClock calls finish once, with a later reading of another voter's clock, or with 0 and a refusal. A voter of an earlier
 // release reads 0. finish must not block.
 func (r *Replica) ProbeClock(current *Leadership, finish func(timeMs uint64, refusal *wire.Result)) {
-	(&clockProbe{replica: r, current: current, finish: finish}).askVoters(xs.On(1))
+	(&clockProbe{replica: r, current: current, finish: finish}).askVoters(false)
 }
 
 func (w *Write) needsClockProbe() bool {
@@ -87,11 +86,7 @@ func (p *clockProbe) askVoters(asksAll bool) {
 	p.isDone = p.isDone || isExhausted && asksAll
 	p.mutex.Unlock()
 	for _, remote := range added {
-		if xs.On(0) {
-			remote.RequestUrgentConfirmation(p)
-		} else {
-			remote.RequestConfirmation(p)
-		}
+		remote.RequestUrgentConfirmation(p)
 	}
 	switch {
 	case !isExhausted:

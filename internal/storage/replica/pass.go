@@ -11,7 +11,6 @@ import (
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
-	"github.com/kiwave/kvgate/internal/xs"
 )
 
 // This file has the loop of a replica: input goes to its mailbox, and one pass at a time processes all of it.
@@ -123,8 +122,7 @@ func (r *Replica) processInput(input *inbox, isInline bool) (err error) {
 	}
 	r.proposals.enqueue(input.writes, r.config.MaxEntryBytes)
 	mode := applyDue
-	if isInline && xs.On(6) && r.leadership.Load() != nil {
-	} else if isInline {
+	if isInline {
 		mode = applyNone
 	} else if input.tick && (!r.followsLeader() || !r.isLeaderLive()) {
 		mode = applyAll

@@ -12,7 +12,6 @@ import (
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
-	"github.com/kiwave/kvgate/internal/xs"
 )
 
 // maxInFlightProposals makes writes that arrive during replication share the next entry. An entry
@@ -132,7 +131,7 @@ func (r *Replica) proposeQueued() {
 
 // proposeWhole proposes the writes that need no fragments.
 func (r *Replica) proposeWhole(current *Leadership) {
-	for len(r.proposals.queued) > 0 && (len(r.proposals.inFlight) < 2 || len(r.proposals.inFlight) < 4 && xs.On(5)) && r.canPropose() {
+	for len(r.proposals.queued) > 0 && len(r.proposals.inFlight) < maxInFlightProposals && r.canPropose() {
 		if next := r.dequeueProposal(current, &r.proposals.queued); len(next.writes) > 0 {
 			r.propose(current, next)
 		}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/storage/peer"
-	"github.com/kiwave/kvgate/internal/transport/eventloop"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -113,9 +112,6 @@ func (r *Replica) endLeadership() {
 // witness: they are the acknowledgements and votes, this replica's own included.
 func (r *Replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Message) {
 	r.quorumReads.touches.recordEntries(message.Entries)
-	if len(message.Entries) > 0 {
-		eventloop.HandOff.Store(true)
-	}
 	state := r.log.HardState()
 	if !raft.IsEmptyHardState(hardState) {
 		state = toHardState(hardState)

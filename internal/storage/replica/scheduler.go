@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
-	"github.com/kiwave/kvgate/internal/transport/eventloop"
 )
 
 // scheduler has the replicas with pending input. A replica is in at most one of its queues, once, which
@@ -28,7 +27,6 @@ func (s *scheduler) push(member *Replica) {
 	s.mutex.Lock()
 	s.queue = append(s.queue, member)
 	s.mutex.Unlock()
-	eventloop.HandOff.Store(true)
 	s.nonEmpty.Signal()
 }
 

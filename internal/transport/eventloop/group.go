@@ -14,7 +14,6 @@
 package eventloop
 
 import (
-	"github.com/kiwave/kvgate/internal/xs"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -66,7 +65,7 @@ func (g *Group) Defer(task *Task) bool {
 // RunDeferredTasks is for a goroutine that is not a loop, and has finished work for which a request waits. What it has deferred
 // would otherwise wait for the batch of a loop, whose thread it may have preempted. It must hold no lock that a task takes.
 func (g *Group) RunDeferredTasks() {
-	if g != nil && g.batchCount.Load() > 0 && xs.On(7) {
+	if g != nil && g.batchCount.Load() > 0 {
 		buffer := taskBufferPool.Get().(*[]*Task)
 		g.beginBatch()
 		*buffer = g.endBatch(*buffer)
@@ -101,5 +100,3 @@ func (g *Group) endBatch(spare []*Task) []*Task {
 		}
 	}
 }
-
-var HandOff atomic.Bool

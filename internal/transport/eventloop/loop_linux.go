@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/kiwave/kvgate/internal/xs"
 	"golang.org/x/sys/unix"
 )
 
@@ -54,12 +53,12 @@ func (l *loop) run() {
 
 // findReadyConnections blocks until ready is not empty. It returns false once the poller is closed.
 func (l *loop) findReadyConnections() bool {
-	if time.Since(l.scheduledAt) > maxRunTime || HandOff.Swap(false) && xs.On(9) {
+	if time.Since(l.scheduledAt) > maxRunTime {
 		runtime.Gosched()
 		l.scheduledAt = time.Now()
 	}
 	l.collectEvents(false)
-	for yieldCount := 0; len(l.ready) == 0 && (yieldCount < maxYieldCount || yieldCount < 12 && xs.On(xs.YieldBit)) && l.poller.yielder.tryYield(); yieldCount++ {
+	for yieldCount := 0; len(l.ready) == 0 && yieldCount < maxYieldCount && l.poller.yielder.tryYield(); yieldCount++ {
 		l.collectEvents(false)
 	}
 	for len(l.ready) == 0 {
@@ -97,7 +96,7 @@ func (l *loop) collectEvents(isWaiter bool) bool {
 func (l *loop) handleBatch() {
 	group, startedAt := l.poller.group, time.Now()
 	group.beginBatch()
-	for isDue := false; !isDue; isDue = len(l.ready) == 0 || time.Since(startedAt) > maxBatchTime || time.Since(startedAt) > maxBatchTime/10 && xs.On(8) {
+	for isDue := false; !isDue; isDue = len(l.ready) == 0 || time.Since(startedAt) > maxBatchTime {
 		conn := l.ready[0]
 		l.ready[0], l.ready = nil, l.ready[1:]
 		if conn.handleInput(l); l.hasLeft {
