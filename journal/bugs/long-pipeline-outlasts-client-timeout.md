@@ -57,7 +57,7 @@ separately, are 23 MB, and the client had not read them by 5 s. The 3 s timeout 
 **Wrong guess.** We had concluded that a resend cannot be recognized. Its bytes cannot, but its cause can: the client closes the first connection before it resends,
 with replies unread. The kernel then resets the connection, or leaves our output unacknowledged. A client that has read everything does neither.
 
-**Design** (`resendGuard`). A connection with a client timeout records the hash of its pipeline's first write. A session that ends with lost replies, after at least one round trip,
+**Design** (package `resend`). A connection with a client timeout records the hash of its pipeline's first write. A session that ends with lost replies, after at least one round trip,
 moves it to `lostPipelines`, and a later pipeline with that first write is refused with `OUTCOMEUNKNOWN`, which no library retries.
 
 | Question | Choice | Rejected |
@@ -73,7 +73,7 @@ A model-run test then found no repeat in 35 pauses of the sidecar, the client or
 connection with unacknowledged output past its deadline now counts too. A first attempt that was itself dropped arrives after its resend, with a fresh timestamp. So after a silence of 80% of the timeout, a write
 waits until its connection has been quiet for three round trips, and does not run if the close has arrived by then. 15 cuts of 3 to 10 s under 24 callers then repeated no write. And pipelines that shared only a first `SET heartbeat 1` were all refused for 5 s, so the next 256 bytes are compared, as far as both have arrived.
 
-**Tests.** resend_guard_test.go in `resp`, and `TestStalledSidecarRepeatsNoGoRedisPipeline` in test/redis.
+**Tests.** resent_pipeline_test.go in `resp`, and `TestStalledSidecarRepeatsNoGoRedisPipeline` in test/redis.
 
 **Still open.** The guard's memory is one process's, so a resend to a restarted or another sidecar runs again (`TestExpectedFailureResendToAnotherSidecarRunsAgain`). So does that of a
 client whose timeout is unknown. So does a resend after a reset that only the client has received, and a delayed first attempt whose close is lost again. If a client gives up before its known timeout, another caller's identical write can take its one refusal. Outside Linux, only deadlines and failed writes reveal a loss.

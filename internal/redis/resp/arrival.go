@@ -35,7 +35,7 @@ func (c *arrivalClock) recordAnswer(now time.Time, hasUnreadInput func() bool) {
 	}
 }
 
-// inputTiming is what a session knows about the wait of its input.
+// inputTiming is what a session knows about the wait of its input. It does no I/O and reads no clock.
 type inputTiming struct {
 	arrivals arrivalClock
 	backlog  backlogMonitor
@@ -48,26 +48,44 @@ type inputTiming struct {
 	hasSeparateCallers bool
 }
 
-// recordArrival precedes the commands of an input.
-func (s *session) recordArrival() {
-	now := time.Now()
-	s.queuedAt = s.input.queuedAt
-	if s.arrivals.unreadSince.IsZero() {
-		s.queuedAt = now
-		s.backlog = backlogMonitor{}
-	}
-	isBehind := s.reader.wasFilled || s.reader.recentBytes >= minSplitBytes && s.input.hasUnreadData()
-	s.pipeline.silentSince = now
-	isNew := s.arrivals.unreadSince.IsZero()
-	if socket := s.pipeline.shedder.socket; isNew && socket != nil && now.Sub(socket.ReceivedAt()) >= arrivalPrecision {
-		// The sidecar has not run since the input arrived, and the client may have sent it again already.
-		s.arrivals.unreadSince, s.pipeline.silentSince = socket.ReceivedAt(), socket.ReceivedAt()
-	}
-	s.pipeline.arrivedAt = s.arrivals.recordRead(now, isBehind)
+// An inputRead describes one read of a connection.
+type inputRead struct {
+	// queuedAt is input.queuedAt, and receivedAt the kernel's timestamp.
+	queuedAt, receivedAt time.Time
+	// isBehind is set if the read has left input unread.
+	isBehind bool
 }
 
-// recordCommands follows the parsing of an input, and precedes the execution of its last commands.
-func (s *session) recordCommands() {
-	isSmall := len(s.pending) == 1 && !s.reader.wasFilled || len(s.pending) > 0 && s.reader.recentBytes < minSplitBytes
-	s.hasSeparateCallers = s.hasSeparateCallers || isSmall && !s.reader.hasPartialCommand()
+// recordRead precedes the commands of an input. It returns when their pipeline arrived, and since when it has had no reply.
+func (t *inputTiming) recordRead(now time.Time, read inputRead) (arrivedAt, silentSince time.Time) {
+	t.queuedAt, silentSince = read.queuedAt, now
+	if t.arrivals.unreadSince.IsZero() {
+		t.queuedAt = now
+		t.backlog = backlogMonitor{}
+		if now.Sub(read.receivedAt) >= arrivalPrecision {
+			// The sidecar has not run since the input arrived, and the client may have sent it again already.
+			t.arrivals.unreadSince, silentSince = read.receivedAt, read.receivedAt
+		}
+	}
+	return t.arrivals.recordRead(now, read.isBehind), silentSince
+}
+
+// recordCommands follows the parsing of an input, which has left pendingCount commands to execute.
+func (t *inputTiming) recordCommands(shape inputShape, pendingCount int) {
+	isSmall := pendingCount == 1 && !shape.hasFilledBuffer || pendingCount > 0 && !shape.isLong
+	t.hasSeparateCallers = t.hasSeparateCallers || isSmall && !shape.isPartial
+}
+
+// mayHaveBacklog reports whether the current input may be waiting behind the commands of other callers.
+func (t *inputTiming) mayHaveBacklog(now time.Time) bool {
+	return t.hasSeparateCallers && !t.backlog.isBulkLoad && now.Sub(t.queuedAt) >= arrivalPrecision
+}
+
+// startSampleIfDue reports whether the caller must give t.backlog a sample.
+func (t *inputTiming) startSampleIfDue(now time.Time) bool {
+	isDue := now.Sub(t.sampledAt) >= arrivalPrecision
+	if isDue {
+		t.sampledAt = now
+	}
+	return isDue
 }

@@ -50,18 +50,10 @@ func (m *backlogMonitor) isOverdue(now, queuedAt time.Time, maxWait time.Duratio
 	return !m.isBulkLoad && now.Sub(queuedAt) > maxWait && m.sampleCount >= minSampleCount && m.latestArrivalAt.Sub(queuedAt) > maxWait/2
 }
 
-// checkBacklog is pipeline.checkBacklog.
-func (s *session) checkBacklog() *wire.Result {
-	now := time.Now()
-	if !s.hasSeparateCallers || s.backlog.isBulkLoad || now.Sub(s.queuedAt) < arrivalPrecision || !s.settings.mayBeShared() {
-		return nil
-	}
-	if now.Sub(s.sampledAt) >= arrivalPrecision {
-		s.sampledAt = now
-		s.backlog.addSample(s.input.readAhead(maxSampledBytes))
-	}
-	maxWait := s.server.options.Timeout / 100 * maxWaitPercent
-	if !s.backlog.isOverdue(now, s.queuedAt, maxWait) {
+// findRefusal returns the refusal of commands that arrived at queuedAt, or nil if they may still run. timeout is Options.Timeout.
+func (m *backlogMonitor) findRefusal(now, queuedAt time.Time, timeout time.Duration) *wire.Result {
+	maxWait := timeout / 100 * maxWaitPercent
+	if !m.isOverdue(now, queuedAt, maxWait) {
 		return nil
 	}
 	return wire.NewRefusal(wire.CodeOverloaded, quota.RetryAfter,

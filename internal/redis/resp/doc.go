@@ -4,6 +4,13 @@
 // writes their replies. It passes the commands of a named action to a segment, which does that instead.
 // Package rediscmd defines the commands that touch data.
 //
+// A session does the I/O, and these types decide without any:
+//   - continuation: which inputs form one pipeline.
+//   - inputTiming: when an input arrived, and whether it has waited too long behind other callers.
+//   - resend.Tracker: whether a pipeline has run on a connection that its client gave up.
+//   - refusalSet: which commands would overtake a failed one.
+//   - callWindow and batchWindow: how many operations may wait for the cluster, and how many form a batch.
+//
 // Invariants:
 //   - Replies are in command order. A connection has at most one operation in flight per partition, so
 //     its commands on one partition take effect in order, whatever the executor retries.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/redis/resend"
 	"github.com/kiwave/kvgate/internal/redis/resp3"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -91,8 +92,7 @@ type pipeline struct {
 	// arrivedAt is when the current input arrived, from which clientTimeout counts.
 	arrivedAt     time.Time
 	clientTimeout clientTimeout
-	// sender is nil until the connection has a clientTimeout.
-	sender *sender
+	resends       *resend.Tracker
 	// ordersByPartition is set if commands on different partitions may take effect in any order.
 	ordersByPartition bool
 	// unresolved has the writes whose outcome is unknown. Such a write could
@@ -170,8 +170,8 @@ func (p *pipeline) prepareToWait() *wire.Result {
 	}
 	if refusal != nil {
 		p.refusals.refuseAll(refusal)
-	} else {
-		p.sender.recordRoundTrip(p.shedder.deadline)
+	} else if p.clientTimeout.duration != 0 {
+		p.resends.RecordRoundTrip(p.shedder.deadline)
 	}
 	return refusal
 }

@@ -74,6 +74,17 @@ func (r *reader) hasPartialCommand() bool {
 	return r.start < len(r.buffer) || r.skipped != nil
 }
 
+// isLong reports whether the recent input is long enough for a client to have divided a pipeline.
+func (r *reader) isLong() bool { return r.recentBytes >= minSplitBytes }
+
+// describeInput follows the parsing of all complete commands.
+func (r *reader) describeInput() inputShape {
+	return inputShape{isLong: r.isLong(), isPartial: r.hasPartialCommand(), hasFilledBuffer: r.wasFilled}
+}
+
+// getUnparsedInput returns the bytes after the latest complete command.
+func (r *reader) getUnparsedInput() []byte { return r.buffer[r.start:] }
+
 // fill blocks until more input arrives.
 func (r *reader) fill() error {
 	if r.start > 0 {

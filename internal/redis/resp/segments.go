@@ -147,7 +147,7 @@ func (s *session) tryStartSegment() bool {
 		server: s.server, writer: &s.writer, shedder: newShedder(s.server, nil),
 		ordersByPartition: s.pipeline.ordersByPartition, unresolved: s.pipeline.unresolved, refusals: s.pipeline.refusals,
 		heldCharge: s.newResponseCharge(), roundBuffers: &owned.roundBuffers,
-		silentSince: time.Now(), arrivedAt: s.pipeline.arrivedAt, clientTimeout: s.pipeline.clientTimeout, sender: s.pipeline.sender,
+		silentSince: time.Now(), arrivedAt: s.pipeline.arrivedAt, clientTimeout: s.pipeline.clientTimeout, resends: s.pipeline.resends,
 		sendReplies: func() bool {
 			isSent, _ := stream.tryFlush() // The segment's last flush returns the same error.
 			return isSent

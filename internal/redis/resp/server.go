@@ -17,6 +17,7 @@ import (
 	"github.com/kiwave/kvgate/internal/connlimit"
 	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/quota"
+	"github.com/kiwave/kvgate/internal/redis/resend"
 	"github.com/kiwave/kvgate/internal/redis/scriptrun"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -83,7 +84,7 @@ type Server struct {
 	cursors      cursorTable
 	fingerprints fingerprintTable
 	replies      replySchedule
-	resends      *resendGuard
+	resends      *resend.Guard
 	scripts      *scriptrun.Cache
 	scheduler    *scriptrun.Scheduler
 	actions      *actionTable
@@ -124,7 +125,10 @@ func NewServer(executor Executor, options Options) *Server {
 	s.admission, s.fingerprints = admission.New(admission.Config{}), newFingerprintTable()
 	s.actions, s.segmentMemory = newActionTable(), semaphore.NewWeighted(maxSegmentBytes)
 	s.window = newCallWindow()
-	s.resends = newResendGuard()
+	var err error
+	if s.resends, err = resend.NewGuard(); err != nil {
+		options.Logger.Warn("cannot monitor the Redis connections for resent pipelines", "error", err)
+	}
 	s.stopping, s.signalStop = context.WithCancel(context.Background())
 	s.splitMemory = semaphore.NewWeighted(maxSplitBytes)
 	s.scripts, s.segmentWorkers = scriptrun.NewCache(scriptCacheBytes), newWorkerPool()

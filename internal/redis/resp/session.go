@@ -2,9 +2,7 @@ package resp
 
 import (
 	"errors"
-	"io"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/connlimit"
@@ -22,10 +20,6 @@ const (
 	maxOutputBytes = 64 << 10
 	// maxRetainedBytes bounds each buffer that a session keeps between commands.
 	maxRetainedBytes = 128 << 10
-	// lingerTimeout bounds the wait for a client to close after its last reply.
-	lingerTimeout = time.Second
-	// passwordCheckInterval is how long an idle connection outlasts its password.
-	passwordCheckInterval = 5 * time.Second
 )
 
 var (
@@ -55,10 +49,7 @@ type session struct {
 	latestSegment *segment
 	sequences     sequenceTable
 	continuation  continuation
-	inputTiming
-	resend resendState
-	// sender is pipeline.sender, for other goroutines.
-	sender atomic.Pointer[sender]
+	timing        inputTiming
 	// emitReply is bound once, since a method value per batch would allocate.
 	emitReply func(*call) error
 	// err ends the session once the current command is handled.
@@ -102,6 +93,8 @@ func newSession(server *Server, connection net.Conn) *session {
 	s.writer.socket, _ = unwrapTLS(connection).(activityRecorder)
 	s.pipeline = pipeline{server: server, shedder: newShedder(server, connection), sendReplies: s.trySendOutput, writer: &s.writer, heldCharge: s.newResponseCharge()}
 	s.pipeline.checkBacklog = s.checkBacklog
+	host, _, _ := net.SplitHostPort(connection.RemoteAddr().String()) // Addresses without a port count as one host.
+	s.pipeline.resends = server.resends.NewTracker(s.connectedAt, host, findSocket(connection))
 	s.pipeline.refusals = newRefusalView(&s.continuation.latestInputNumber)
 	s.pipeline.unresolved = &unresolvedSet{memory: &unresolvedMemory{serverBytes: &server.unresolvedBytes}}
 	s.emitReply = func(finished *call) error { return s.appendOutput(finished.reply) }
@@ -141,11 +134,11 @@ func (s *session) setAuthenticated(isAuthenticated bool) {
 // serve returns the reason for which the session ends.
 func (s *session) serve() error {
 	for {
-		gapTimeout := s.getGapTimeout()
+		wasLong := s.reader.isLong()
 		if err := s.readInput(); err != nil {
 			return err
 		}
-		s.startInput(gapTimeout)
+		s.startInput(wasLong)
 		// Clients reconnect after a closed connection, but not after NOAUTH.
 		if s.isAuthenticated && s.pipeline.shedder.isPasswordRemoved() {
 			return errPasswordRemoved
@@ -160,17 +153,12 @@ func (s *session) serve() error {
 func (s *session) answerInput() error {
 	s.acquireWorkspace()
 	defer s.releaseWorkspace()
-	s.recordArrival()
-	s.startResendInput()
 	parseErr := s.handleInput()
-	s.recordCommands()
+	shape := s.reader.describeInput()
+	s.timing.recordCommands(shape, len(s.pending))
 	s.protectIfAuthenticated()
 	s.submitPending()
-	s.finishResendInput()
-	s.arrivals.recordAnswer(time.Now(), s.input.hasUnreadData)
-	// A failure is not held back: a write that arrived meanwhile would start a new pipeline, and overtake the failed one.
-	mayWait := s.pipeline.shedder.scope.action == nil && !s.pipeline.refusals.isActive()
-	s.pipeline.shedder.finishInput(s.finishInput(), mayWait)
+	s.finishInput(shape)
 	s.submitOutput()
 	return errors.Join(s.err, parseErr)
 }
@@ -178,39 +166,6 @@ func (s *session) answerInput() error {
 func (s *session) protectIfAuthenticated() {
 	if !s.isProtected && s.isAuthenticated {
 		s.isProtected = s.server.limiter.Protect(s.connection, 0)
-	}
-}
-
-// readInput lets an authenticated client stay idle between commands for any time.
-func (s *session) readInput() error {
-	if s.server.isStopping.Load() {
-		return net.ErrClosed
-	}
-	if s.continuation.isRead {
-		return nil
-	}
-	s.input.deadline, s.input.ignoresShutdown = time.Time{}, false
-	switch {
-	case !s.isAuthenticated:
-		s.input.deadline = s.connectedAt.Add(s.server.options.StallTimeout)
-	case s.reader.hasPartialCommand():
-		s.input.deadline = time.Now().Add(s.server.options.StallTimeout)
-	case s.server.options.CheckPassword != nil:
-		return s.readWhilePasswordIsValid()
-	}
-	return s.reader.fill()
-}
-
-// readWhilePasswordIsValid keeps an idle client of a removed password from holding its connection slot and memory.
-func (s *session) readWhilePasswordIsValid() error {
-	for {
-		s.input.deadline = time.Now().Add(passwordCheckInterval)
-		if err := s.reader.fill(); !isTimeout(err) || time.Now().Before(s.input.deadline) {
-			return err
-		}
-		if s.pipeline.shedder.isPasswordRemoved() {
-			return errPasswordRemoved
-		}
 	}
 }
 
@@ -224,7 +179,7 @@ func (s *session) handleInput() error {
 			return err
 		}
 		switch s.protectIfAuthenticated(); {
-		case err != nil && !s.resend.isRefusing:
+		case err != nil && !s.pipeline.resends.IsRefusing():
 			s.rejectSkipped(arguments, err)
 		case !s.refuseIfResent(arguments):
 			s.dispatch(arguments)
@@ -237,16 +192,6 @@ func (s *session) handleInput() error {
 			return err
 		}
 	}
-	return nil
-}
-
-// waitForClient blocks while the client has too many unread replies.
-func (s *session) waitForClient() (parseErr error) {
-	err := s.writer.waitForCapacity()
-	if errors.Is(err, errClientNotReading) {
-		return s.refuseInputUntilClientReads()
-	}
-	s.fail(err)
 	return nil
 }
 
@@ -297,41 +242,4 @@ func (s *session) trySendOutput() bool {
 	isSent, err := s.getReplyStream().tryFlush()
 	s.fail(err)
 	return isSent
-}
-
-// finish tells the client the cause if it can act on it, and closes the connection.
-func (s *session) finish(cause error) {
-	s.acquireWorkspace()
-	defer s.releaseWorkspace()
-	cause = errors.Join(cause, s.latestSegment.waitUntilDone())
-	var violation protocolError
-	switch {
-	case errors.As(cause, &violation):
-		s.output = rediscmd.AppendError(s.output, string(violation))
-	case errors.Is(cause, errInputBudget):
-		s.output = append(s.output, encodeFailure(inputBudgetRefusal)...)
-	case errors.Is(cause, errResend):
-		s.discardInput()
-	case s.continuation.mayContinue() && (s.server.isStopping.Load() || errors.Is(cause, errPasswordRemoved)):
-		s.refuseRestOfPipeline()
-	}
-	s.endTransaction()
-	s.watched.clearWatches()
-	s.pipeline.unresolved.memory.releaseAll()
-	s.input.release()
-	s.reader.charge.Release()
-	s.reader.buffer = nil
-	// A TLS connection that has not finished its handshake reads while it writes.
-	_ = s.connection.SetReadDeadline(time.Now().Add(lingerTimeout))
-	needsLinger := len(s.output) > 0 || errors.Is(cause, errQuit) || errors.Is(cause, errRepliesExpectedOff) || s.server.isStopping.Load()
-	s.sendOutput()
-	if isTimeout(errors.Join(cause, s.writer.waitUntilDrained())) && !s.server.isStopping.Load() {
-		s.server.stats.stalledConnectionCount.Add(1)
-	}
-	s.finishResendTracking(cause)
-	// Closing a socket with unread input resets it, which can discard the replies on their way.
-	if half, ok := s.connection.(interface{ CloseWrite() error }); ok && needsLinger && half.CloseWrite() == nil {
-		_, _ = io.Copy(io.Discard, s.connection)
-	}
-	_ = s.connection.Close()
 }

@@ -1,4 +1,4 @@
-package resp
+package resend
 
 import (
 	"os"
@@ -52,20 +52,19 @@ func (m *hangupMonitor) listHangups() (ids []int32) {
 func getSocketState(socket syscall.RawConn) socketState {
 	state := socketState{isReset: true}
 	_ = socket.Control(func(descriptor uintptr) {
-		polled := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}
+		polled := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLIN | unix.POLLRDHUP}}
 		for err := error(unix.EINTR); err == unix.EINTR; { //nolint:errorlint // System calls return a bare Errno.
 			_, err = unix.Poll(polled, 0)
 		}
 		unacknowledgedBytes, _ := unix.IoctlGetUint32(int(descriptor), unix.SIOCOUTQ)
 		state.isReset = polled[0].Revents&(unix.POLLHUP|unix.POLLERR) != 0
 		state.isClosedByClient = polled[0].Revents&unix.POLLRDHUP != 0
+		state.hasUnreadInput = polled[0].Revents&unix.POLLIN != 0
 		state.hasUnacknowledgedOutput = unacknowledgedBytes > 0
 	})
 	return state
 }
 
-// acknowledgeInput sends any delayed acknowledgement, after which a client retransmits the rest of its data. It returns the
-// connection's lowest round-trip time, or 0.
 func acknowledgeInput(socket syscall.RawConn) (roundTripTime time.Duration) {
 	// These calls fail only for a socket that is closed or not TCP.
 	_ = socket.Control(func(descriptor uintptr) {

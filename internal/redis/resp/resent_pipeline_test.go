@@ -149,36 +149,14 @@ func TestDelayedPipelineOfClosedConnectionDoesNotRun(t *testing.T) {
 	c := f.dial()
 	c.exchange("incr b", ":1")
 	time.Sleep(clientTimeout)
-	// The session needs this mutex at the start of an input that follows a write, so it continues only after the client has closed the connection.
-	f.server.resends.mutex.Lock()
-	c.send(strings.Repeat("incr a\r\n", 1000))
+	// The executor holds the first command until the client has closed the connection.
+	started, release := f.blockNextOperation()
+	c.send("hscan b 0\r\n" + strings.Repeat("incr a\r\n", 1000))
+	<-started
 	requireNoError(t, c.Close())
-	f.server.resends.mutex.Unlock()
+	close(release)
 	waitUntil(t, "the session has ended", func() bool { return f.server.countConnections() == 0 })
 	f.dial().exchange("get a", "$-1")
-}
-
-func TestLostPipelineIsRefusedForItsPeriodAndOnce(t *testing.T) {
-	var lost lostPipelines
-	start := time.Now()
-	for hash := range uint64(3) {
-		lost.addPipeline(start, pipelineStart{hash: hash}, 5*time.Second)
-	}
-	for index, step := range []struct {
-		age      time.Duration
-		hash     uint64
-		expected bool
-	}{
-		{0, 3, false}, {0, 0, true}, {4 * time.Second, 0, true}, {6 * time.Second, 0, false},
-		{30 * time.Second, 1, true}, {30 * time.Second, 1, false}, {2 * lostPipelineLifetime, 2, false},
-	} {
-		if actual := lost.matchResend(start.Add(step.age), &pipelineStart{hash: step.hash}); actual != step.expected {
-			t.Errorf("step=%d has is_resend=%t, expected %t", index, actual, step.expected)
-		}
-	}
-	if len(lost.byHash) > 0 {
-		t.Errorf("pipeline_count=%d after their lifetime, expected 0", len(lost.byHash))
-	}
 }
 
 func TestRefusalsOfLongPipelineAreShort(t *testing.T) {

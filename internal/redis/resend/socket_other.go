@@ -1,6 +1,6 @@
 //go:build !linux
 
-package resp
+package resend
 
 import (
 	"syscall"
@@ -16,6 +16,6 @@ func (*hangupMonitor) addSocket(syscall.RawConn, int32) error { return nil }
 
 func (*hangupMonitor) listHangups() []int32 { return nil }
 
-func getSocketState(syscall.RawConn) socketState { return socketState{} }
+func getSocketState(syscall.RawConn) socketState { return socketState{isClosedByClient: true} }
 
 func acknowledgeInput(syscall.RawConn) time.Duration { return 0 }
