@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
@@ -81,6 +82,31 @@ func TestNamedActionsFinishOnSmallCluster(t *testing.T) {
 		}
 		if clients.Wait(); lateCount.Load() > 0 || promptCount.Load() < 100+250 {
 			t.Errorf("late_count=%d and prompt_count=%d, expected 0 and at least 350", lateCount.Load(), promptCount.Load())
+		}
+	})
+}
+
+// About 70 pipelines wait at a time, each for 210 ms, but none waits for another.
+func TestSlowNamedActionsAreNotShedWithoutQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := NewServer(&delayingExecutor{delay: 7 * time.Millisecond}, Options{})
+		defer server.Close()
+		var clients sync.WaitGroup
+		var refusedCount atomic.Int32
+		for index := range 1000 {
+			time.Sleep(3 * time.Millisecond)
+			clients.Go(func() {
+				connection := connectThroughPipe(t, server)
+				defer connection.Close()
+				connection.exchange(fmt.Sprint("KVGATE.ACTION ", index), "+OK")
+				connection.send(formatIncrements(30))
+				if connection.expectLines(make([]string, 30)...)[29] != ":1" {
+					refusedCount.Add(1)
+				}
+			})
+		}
+		if clients.Wait(); refusedCount.Load() > 0 {
+			t.Errorf("refused_count=%d, expected 0", refusedCount.Load())
 		}
 	})
 }

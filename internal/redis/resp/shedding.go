@@ -19,7 +19,9 @@ const (
 	// minWaitingCount pipelines may always wait for the cluster. A closed loop with no more than these
 	// limits itself, however slow the cluster is.
 	minWaitingCount = 128
-	// minWaitingActionCount replaces it for named actions, whose users wait. On a small cluster, 128 of them outlast their deadlines.
+	// On a small cluster, that many named actions outlast their deadlines. So for the part of their wait beyond
+	// Options.Timeout/actionWaitDivisor, only minWaitingActionCount may wait.
+	actionWaitDivisor     = 8
 	minWaitingActionCount = 8
 	// maxProjectedRounds bounds the rounds of a projected wait. A longer pipeline is a bulk job, which gets its replies in parts.
 	maxProjectedRounds = 64
@@ -174,14 +176,18 @@ func (s *shedder) measureRound(operationCount int, waitForResults func() []*wire
 	s.roundCount++
 	// The wait is projected from each round. Measured at its end, it would be known too late.
 	replyWait := s.answeredAt.Sub(startedAt) * time.Duration(min(max(s.roundCount, s.previousRoundCount), maxProjectedRounds))
-	allowedCount := minWaitingCount
+	excessWait := computeExcessWait(replyWait, waitingCount, minWaitingCount)
 	if s.scope.action != nil {
-		allowedCount = minWaitingActionCount
+		excessWait = max(excessWait, computeExcessWait(replyWait-server.options.Timeout/actionWaitDivisor, waitingCount, minWaitingActionCount))
 	}
-	excessWait := replyWait * time.Duration(max(waitingCount-allowedCount, 0)) / time.Duration(max(waitingCount, 1))
 	// An excess of 0 is reported too, or the controller would learn the usual delay from overloads alone.
 	server.admission.ObserveDelay(s.answeredAt, admission.Reads, excessWait)
 	return results
+}
+
+// computeExcessWait returns the part of wait that is due to the waiting pipelines beyond allowedCount.
+func computeExcessWait(wait time.Duration, waitingCount, allowedCount int) time.Duration {
+	return wait * time.Duration(max(waitingCount-allowedCount, 0)) / time.Duration(max(waitingCount, 1))
 }
 
 // limitTimeout returns timeout, or the time until s.deadline if that is less.
