@@ -86,6 +86,8 @@ the former margin of 37 MiB did not cover either.
 A larger margin in the planner was rejected: it is the rule that [cost shards their zones](bugs/overestimated-size-costs-a-zone.md), and no margin covers every error.
 The doubling wait alone, from 3 s, would copy a shard ten times before it reached 30 minutes, and each retry cancels the move to the second best node.
 The first version remembered only nodes above 85%, and 3 of 2,000 seeds still repeated a move. A node above 75% now blocks only the moves of ranks 8 and 9, so that no shard waits for its zone.
+The first version also took the free space in the report of a refusal for too little. If the disk had been full only for a moment, that was all its space, and a drain then waited for 30 minutes.
+A run of `kvbench run faults` found that. A node now reports a refusal only while it lacks what the transfer had written plus half a reserve (`sim.TestMoveContinuesAfterItsTargetWasBrieflyFull`).
 2,000 seeds pass with and without a reported growth. `sim.TestMoveThatDoesNotFitLeavesItsTargetSpaceToGrow` has the real receiver.
 
 ## Bad links, on real processes

@@ -78,7 +78,7 @@ func (d *diskModel) runWithDisks(duration time.Duration) int {
 }
 
 // installSnapshot returns the bytes that the node's replica of a shard takes from now on. A node that reports its growth
-// refuses a move that would not leave it, as snapshot.ErrMoveLacksSpace does.
+// refuses a move that would not leave it, as the receiver of a snapshot does.
 func (d *diskModel) installSnapshot(nodeID uint64, index, freeBytes int) int {
 	shard, growthBytes := d.Shards[index], d.Nodes[nodeID].DiskGrowthBytes
 	replica := shard.ReplicaByNodeID[nodeID]
@@ -301,4 +301,18 @@ func TestLastCopyOutsideAZoneLeavesSpaceForTheGrowth(t *testing.T) {
 	d.runWithDisks(time.Minute)
 	requireEqual(t, "full_round_count", d.fullRoundCount, 0)
 	requireEqual(t, "replica_count of the spare", SummarizeStatus(d.buildView()).Nodes[5].ReplicaCount, 5)
+}
+
+func TestMoveIsRepeatedAfterAStaleReportOfAFullDisk(t *testing.T) {
+	m := newModelCluster(t, 1, 3, 3, 1, Policy{})
+	spare := m.setFreeBytes(m.JoinNode(clustermodel.NewNode(5, 3)), 1<<30)
+	spare.DropsSnapshots = true
+	m.State.Nodes[2].State = wire.NodeState_NODE_STATE_DRAINING
+	m.runFor(time.Second)
+	spare.DiskFull = true
+	m.runFor(time.Second)
+	spare.DiskFull = false
+	spare.DropsSnapshots = false
+	m.runFor(10 * time.Second)
+	requireEqual(t, "replica_count of the source", SummarizeStatus(m.buildView()).Nodes[2].ReplicaCount, 0)
 }

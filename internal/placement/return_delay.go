@@ -24,7 +24,12 @@ func (d returnDelay) hasEnded(node *nodePlan, now time.Time) bool {
 // planReturnDelay returns the delay that follows the removal of learner, or nil.
 func (p *planner) planReturnDelay(shard *shardPlan, learner *ReplicaView) *returnDelay {
 	node := p.getNode(learner)
-	minFreeBytes := node.Report.GetDiskFreeBytes() + shard.sizeBytes + node.Report.GetDiskReserveBytes()/2
+	freeBytes, reserveBytes := node.Report.GetDiskFreeBytes(), node.Report.GetDiskReserveBytes()
+	if node.Report.GetDiskFull() {
+		// A disk can count as full for a moment after it has space again.
+		freeBytes = min(freeBytes, reserveBytes)
+	}
+	minFreeBytes := freeBytes + shard.sizeBytes + reserveBytes/2
 	switch {
 	case node.Report.GetDiskFull() || shard.isRefusedMove(learner):
 		return &returnDelay{minFreeBytes: minFreeBytes}

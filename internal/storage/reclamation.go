@@ -8,7 +8,6 @@ import (
 
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/replica"
-	"github.com/kiwave/kvgate/internal/storage/snapshot"
 )
 
 const (
@@ -94,15 +93,12 @@ func (d *directory) setReclamationMarker(isPresent bool) error {
 
 // checkSnapshotSpace returns nil if the disk has room for the next chunk of a snapshot. A full disk takes
 // no new replica, but it may use its reserve to replace one, because the snapshot may have fewer rows.
-// A move must also leave the space that the controller expected it to.
-func (n *Node) checkSnapshotSpace(chunkBytes int, purpose snapshot.Purpose) error {
+func (n *Node) checkSnapshotSpace(chunkBytes int, isNewReplica bool) error {
 	disk, now := &n.disk, n.scope.GetUptime()
 	switch {
-	case purpose == snapshot.MovesReplica && n.readFreeBytes() < disk.getBudget().reserveBytes+int64(n.projectGrowthBytes()):
-		return snapshot.ErrMoveLacksSpace
 	case !n.isDiskFull():
 		return nil
-	case purpose != snapshot.ReplacesRows || now < time.Duration(disk.snapshotsRefusedUntil.Load()):
+	case isNewReplica || now < time.Duration(disk.snapshotsRefusedUntil.Load()):
 		return errors.New("the disk is full")
 	}
 	if n.readFreeBytes() < disk.getBudget().getReplicationFloorBytes()+int64(chunkBytes) {

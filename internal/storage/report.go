@@ -46,13 +46,15 @@ func (n *Node) buildReport() *wire.NodeReport {
 		GatewayAddresses:    n.gateways.list.load().GetAddresses(),
 	}
 	report.SnapshotError = n.snapshots.GetStoreError()
-	report.RefusedShardIds = n.snapshots.ListRefusedShardIDs()
+	// The controller takes this report's free space for too little if it comes with a refusal.
+	roomBytes := int64(report.DiskFreeBytes) - int64(report.DiskReserveBytes+report.GetDiskGrowthBytes())
+	report.RefusedShardIds = n.snapshots.ListRefusedShardIDs(roomBytes)
 	report.DrainedGatewayAddresses = n.gateways.listDrainedAddresses()
 	for _, member := range n.replicas.GetTable().ByShard {
 		replicaReport := member.BuildReport()
 		replicaReport.RefusalReasons = n.listRefusalReasons(member)
 		replicaReport.Snapshots = member.ListSnapshotProgress()
-		replicaReport.SnapshotLacksSpace = n.snapshots.LacksSpace(replicaReport.ShardId, replicaReport.ReplicaId)
+		replicaReport.SnapshotLacksSpace = n.snapshots.LacksSpace(replicaReport.ShardId, replicaReport.ReplicaId, roomBytes)
 		if report.DiskStalled || n.scope.IsStopped() {
 			replicaReport.Serving, replicaReport.CaughtUp = false, false
 		}

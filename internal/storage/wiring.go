@@ -67,8 +67,13 @@ func (n snapshotHost) HasShardData(shardID uint64) bool {
 	return member != nil && member.GetShard() != nil
 }
 
-func (n snapshotHost) CheckSpace(chunkBytes int, purpose snapshot.Purpose) error {
-	return n.checkSnapshotSpace(chunkBytes, purpose)
+func (n snapshotHost) CheckSpace(chunkBytes int, isNewReplica bool) error {
+	return n.checkSnapshotSpace(chunkBytes, isNewReplica)
+}
+
+func (n snapshotHost) MeasureRoom() (roomBytes, marginBytes int64) {
+	reserveBytes := n.disk.getBudget().reserveBytes
+	return n.readFreeBytes() - reserveBytes - int64(n.projectGrowthBytes()), reserveBytes / 2
 }
 
 func (n snapshotHost) InstallSnapshot(first *wire.SnapshotChunk, receiver *kv.SnapshotReceiver) error {

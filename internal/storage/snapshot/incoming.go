@@ -39,6 +39,10 @@ type incomingTransfer struct {
 	disconnected <-chan struct{}
 	// isWaiting means that the transfer's goroutine has nothing to write.
 	isWaiting bool
+
+	// The other fields belong to the transfer's goroutine. writtenBytes is uncompressed.
+	isNewReplica bool
+	writtenBytes int64
 }
 
 // isSuspended reports whether the transfer only waits for its sender to reconnect.
@@ -131,7 +135,7 @@ func (t *Transfers) endIncomingLocked(transfer *incomingTransfer, result error) 
 }
 
 // waitForChunk returns the message with sequence, unless the transfer must give up its slot and its files first.
-func (t *Transfers) waitForChunk(transfer *incomingTransfer, sequence uint64, purpose Purpose) (incomingChunk, error) {
+func (t *Transfers) waitForChunk(transfer *incomingTransfer, sequence uint64) (incomingChunk, error) {
 	for timeout := time.After(chunkTimeout); ; {
 		if chunk, err := t.takeChunk(transfer, sequence); err != nil || chunk.SnapshotChunk != nil {
 			return chunk, err
@@ -139,7 +143,7 @@ func (t *Transfers) waitForChunk(transfer *incomingTransfer, sequence uint64, pu
 		select {
 		case <-transfer.arrived:
 		case <-time.After(spaceCheckInterval):
-			if err := t.checkSpace(transfer.first, purpose, 0); err != nil {
+			if err := t.checkSpace(transfer, 0); err != nil {
 				return incomingChunk{}, err
 			}
 		case <-timeout:

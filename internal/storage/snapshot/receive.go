@@ -75,17 +75,18 @@ func (t *Transfers) runIncomingTransfer(transfer *incomingTransfer) {
 		if err := WaitForBytes(t.config.Scope.Context(), t.selectIncomingLimiter(transfer), len(data)); err != nil {
 			return err
 		}
+		transfer.writtenBytes += int64(len(data))
 		return t.runDiskStep(func() error { return receiver.Write(data) })
 	}
-	purpose := t.classifyTransfer(transfer)
+	transfer.isNewReplica = !t.host.HasShardData(first.State.Shard.ShardId)
 	// parts has the data of the continued messages since the last complete chunk.
 	var parts []byte
 	for sequence := uint64(0); ; sequence++ {
 		var chunk incomingChunk
-		if chunk, err = t.waitForChunk(transfer, sequence, purpose); err != nil {
+		if chunk, err = t.waitForChunk(transfer, sequence); err != nil {
 			return
 		}
-		switch err = t.checkSpace(first, purpose, len(parts)+len(chunk.Data)); {
+		switch err = t.checkSpace(transfer, len(parts)+len(chunk.Data)); {
 		case err != nil:
 		case chunk.Last:
 			if err = t.runDiskStep(receiver.Finish); err == nil {

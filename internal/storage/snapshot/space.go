@@ -5,71 +5,53 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// A Purpose decides how much of the receiver's disk a snapshot may take.
-type Purpose int
-
-const (
-	// ReplacesRows means that the node stores an outdated copy of the shard.
-	ReplacesRows Purpose = iota
-	// RepairsShard means that the shard lacks a voter's copy.
-	RepairsShard
-	// MovesReplica means that the shard has all its voters without the new replica.
-	MovesReplica
-)
-
-// ErrMoveLacksSpace is the result of Host.CheckSpace for a move that would leave the node too little space to grow.
-// The controller chose the target by an estimate, and only the transfer shows the shard's size.
-var ErrMoveLacksSpace = errors.New("the moved replica would leave the disk too little space")
-
-// refusalMemory is the longest time for which the controller delays the next attempt.
+// refusalMemory is the longest time for which the controller delays the next attempt of a move.
 const refusalMemory = time.Hour
 
+var errMoveLacksSpace = errors.New("the moved replica would leave the disk too little space")
+
+// A refusedMove did not fit. It counts until the node has minRoomBytes, since the disk may have been full for another reason.
 type refusedMove struct {
-	replicaID uint64
-	refusedAt time.Time
+	replicaID    uint64
+	minRoomBytes int64
+	refusedAt    time.Time
 }
 
-func (t *Transfers) classifyTransfer(transfer *incomingTransfer) Purpose {
-	switch {
-	case t.host.HasShardData(transfer.first.State.Shard.ShardId):
-		return ReplacesRows
-	case isMove(transfer.first):
-		return MovesReplica
+// checkSpace returns nil if transfer may write chunkBytes more. A move must leave the node room to grow: the controller chose it
+// by an estimate, and only the transfer shows the shard's size. Its retries fail at once, because each would fill the disk as far again.
+func (t *Transfers) checkSpace(transfer *incomingTransfer, chunkBytes int) error {
+	if first := transfer.first; transfer.isNewReplica && isMove(first) {
+		shardID := first.State.Shard.ShardId
+		roomBytes, marginBytes := t.host.MeasureRoom()
+		if t.LacksSpace(shardID, first.ToReplicaId, roomBytes+transfer.writtenBytes) {
+			return errMoveLacksSpace
+		}
+		if roomBytes < 0 {
+			t.mutex.Lock()
+			defer t.mutex.Unlock()
+			t.refusedMoves[shardID] = refusedMove{first.ToReplicaId, transfer.writtenBytes + marginBytes, time.Now()}
+			return errMoveLacksSpace
+		}
 	}
-	return RepairsShard
+	return t.host.CheckSpace(chunkBytes, transfer.isNewReplica)
 }
 
-// checkSpace refuses the retries of a move that did not fit at once, because each would fill the disk as far again.
-func (t *Transfers) checkSpace(first *wire.SnapshotChunk, purpose Purpose, chunkBytes int) error {
-	shardID := first.State.Shard.ShardId
-	if purpose == MovesReplica && t.LacksSpace(shardID, first.ToReplicaId) {
-		return ErrMoveLacksSpace
-	}
-	err := t.host.CheckSpace(chunkBytes, purpose)
-	if errors.Is(err, ErrMoveLacksSpace) {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		t.refusedMoves[shardID] = refusedMove{first.ToReplicaId, time.Now()}
-	}
-	return err
-}
-
-// LacksSpace reports whether a snapshot for the replica has recently ended with ErrMoveLacksSpace.
-func (t *Transfers) LacksSpace(shardID, replicaID uint64) bool {
+// LacksSpace reports whether a move to the replica has been refused, and roomBytes, as of Host.MeasureRoom, is still too little.
+func (t *Transfers) LacksSpace(shardID, replicaID uint64, roomBytes int64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	refused, found := t.refusedMoves[shardID]
-	return found && refused.replicaID == replicaID && time.Since(refused.refusedAt) < storeErrorDuration
+	return found && refused.replicaID == replicaID && roomBytes < refused.minRoomBytes
 }
 
-// ListRefusedShardIDs returns the shards with ErrMoveLacksSpace in the last refusalMemory, in ascending order.
-func (t *Transfers) ListRefusedShardIDs() []uint64 {
+// ListRefusedShardIDs returns, in ascending order, the shards for which LacksSpace holds with any replica ID.
+func (t *Transfers) ListRefusedShardIDs(roomBytes int64) []uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.refusedMoves, func(_ uint64, refused refusedMove) bool { return time.Since(refused.refusedAt) >= refusalMemory })
-	return slices.Sorted(maps.Keys(t.refusedMoves))
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(t.refusedMoves)), func(shardID uint64) bool {
+		return roomBytes >= t.refusedMoves[shardID].minRoomBytes
+	})
 }

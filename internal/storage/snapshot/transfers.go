@@ -53,7 +53,9 @@ type Host interface {
 	// HasShardData reports whether a snapshot of shardID would replace stored rows.
 	HasShardData(shardID uint64) bool
 	// CheckSpace returns nil if the disk has room for a chunk of chunkBytes.
-	CheckSpace(chunkBytes int, purpose Purpose) error
+	CheckSpace(chunkBytes int, isNewReplica bool) error
+	// MeasureRoom returns the free space above the reserve and the node's projected growth, and the error that a size may have.
+	MeasureRoom() (roomBytes, marginBytes int64)
 	// InstallSnapshot takes the finished receiver of the transfer that began with first. It may block.
 	InstallSnapshot(first *wire.SnapshotChunk, receiver *kv.SnapshotReceiver) error
 }
@@ -72,7 +74,7 @@ type Transfers struct {
 
 	mutex    sync.Mutex
 	incoming map[uint64]*incomingTransfer
-	// refusedMoves has the last ErrMoveLacksSpace of each shard ID.
+	// refusedMoves has the last errMoveLacksSpace of each shard ID.
 	refusedMoves map[uint64]refusedMove
 	// storeError is the last file system error of an incoming transfer.
 	storeError   string

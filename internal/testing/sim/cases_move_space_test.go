@@ -10,6 +10,28 @@ import (
 	"github.com/kiwave/kvgate/internal/testing/sim"
 )
 
+// The spare's disk is full for less than a poll of the controller, which then sees the refusal beside plenty of space.
+func TestMoveContinuesAfterItsTargetWasBrieflyFull(t *testing.T) {
+	for _, duration := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, 3 * time.Second} {
+		t.Run(duration.String(), func(t *testing.T) {
+			runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
+				s.putValues(32, 16<<10, 0)
+				s.addReadyStorage()
+				s.drainNode("s0")
+				time.Sleep(3 * time.Second)
+				s.DiskFaults("s3").SetFreeBytes(sim.DiskReserveBytes)
+				time.Sleep(duration)
+				s.DiskFaults("s3").SetFreeBytes(1 << 30)
+				time.Sleep(20 * time.Second)
+				s.waitUntilEmpty("s0")
+			}, func(_ string, config *node.StorageConfig) {
+				config.SnapshotBytesPerSecond = 64 << 10
+				config.Controller.ActivePollInterval = time.Second
+			})
+		})
+	}
+}
+
 // The spare loses space after the controller has chosen it, which has the effect of a shard that is larger than its estimate.
 func TestMoveThatDoesNotFitLeavesItsTargetSpaceToGrow(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
