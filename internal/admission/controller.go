@@ -41,6 +41,8 @@ type Controller struct {
 
 	isOverloaded   bool
 	lastSheddingAt time.Time
+	// learnedFor is how long the usual demand has been measured, up to usualTimeConstant.
+	learnedFor time.Duration
 	// capacity is the throughput that the server sustains at the target.
 	capacity float64
 	// peakCapacity is the highest capacity of this overload, and falls only while the delay stays above the limit.

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -113,5 +114,17 @@ func TestDelayOfStarvedWritesIsNotExcused(t *testing.T) {
 	s.offerActions(500, time.Second, observeWrites(200*time.Millisecond, 1))
 	if !s.offerActions(500, 2*time.Second, observeWrites(200*time.Millisecond, 5)) {
 		t.Error("shedding ended although the admitted load and the delay of writes did not fall")
+	}
+}
+
+func TestPauseAfterAFloodRefusesNothing(t *testing.T) {
+	for _, floodStartSeconds := range []int{0, 6} {
+		for _, pauseStartSeconds := range []int{12, 13, 14} {
+			m, steady := newModel(Config{}, 4), newSource("", 0.6, 0, 17)
+			m.schedule(time.Duration(pauseStartSeconds)*time.Second, func() { m.idleAt = max(m.idleAt, m.now) + 500*time.Millisecond })
+			m.run(steady, newSource("flood", 4, floodStartSeconds, 10))
+			name := fmt.Sprintf("success ratio with a flood from %d s and a pause at %d s", floodStartSeconds, pauseStartSeconds)
+			expectBetween(t, name, summarize(12, 17, steady).successRatio, 1, 1)
+		}
 	}
 }

@@ -21,15 +21,3 @@ func TestExpectedFailureMuchSlowerStoreCausesRefusals(t *testing.T) {
 		}
 	}
 }
-
-// It shows a known issue of the README, and fails once that is gone. See journal/bugs/shedding-returns-after-flood.md.
-func TestExpectedFailurePauseAfterStartInFloodCausesRefusals(t *testing.T) {
-	for floodStartSeconds, isRefusalExpected := range map[int]bool{0: true, 10: false} {
-		m, steady := newModel(Config{}, 4), newSource("", 0.6, 0, 30)
-		m.schedule(22*time.Second, func() { m.idleAt = max(m.idleAt, m.now) + 500*time.Millisecond })
-		m.run(steady, newSource("flood", 4, floodStartSeconds, 20))
-		if ratio := summarize(22, 30, steady).successRatio; ratio < 1 != isRefusalExpected {
-			t.Errorf("floodStartSeconds=%d: success_ratio=%.4f, but isRefusalExpected=%t", floodStartSeconds, ratio, isRefusalExpected)
-		}
-	}
-}

@@ -31,7 +31,7 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 	}
 	isHealthy := !c.isOverloaded && !c.demand.isPartlyRefused()
 	c.closeDelayWindowsLocked(elapsed, isHealthy)
-	c.closeDemandWindowsLocked(elapsed, isHealthy)
+	c.closeDemandWindowsLocked(now, elapsed, isHealthy)
 	if !c.isOverloaded && !c.config.Disabled && c.detectOverloadLocked(elapsed) {
 		c.isOverloaded, c.lastSheddingAt = true, now
 		// The usual rate has followed the start of this overload, which would hide the next one. That of the flows lags behind it.
@@ -74,10 +74,18 @@ func (c *Controller) closeDelayWindowsLocked(elapsed time.Duration, isHealthy bo
 	c.callerTolerance.applyDecay(rateDecay)
 }
 
-func (c *Controller) closeDemandWindowsLocked(elapsed time.Duration, isHealthy bool) {
+func (c *Controller) closeDemandWindowsLocked(now time.Time, elapsed time.Duration, isHealthy bool) {
 	timeConstant, outstandingCalls := growthTimeConstant, 0
 	if isHealthy {
 		timeConstant = usualTimeConstant
+	}
+	// A server that started in an overload would take the ordinary load after it for a surge.
+	isCatchingUp := c.learnedFor < usualTimeConstant && c.isOverloaded && now.Sub(c.lastSheddingAt) > ReportLifetime/2
+	if isCatchingUp {
+		timeConstant = rateTimeConstant
+	}
+	if isHealthy {
+		c.learnedFor = min(c.learnedFor+min(elapsed, rateTimeConstant), usualTimeConstant)
 	}
 	if c.config.GetOutstandingCalls != nil {
 		outstandingCalls = c.config.GetOutstandingCalls()
