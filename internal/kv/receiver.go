@@ -91,9 +91,9 @@ func (r *SnapshotReceiver) Write(chunk []byte) error {
 		}
 		entries, err := r.stream.openChunk(chunk)
 		for err == nil && len(entries) > 0 {
-			r.slice.YieldIfUsedUp()
 			var key, value []byte
 			if key, value, entries, err = cutChunkEntry(entries); err == nil {
+				r.slice.ChargeBytes(len(key) + len(value))
 				err = r.addEntry(key, value)
 			}
 		}
@@ -135,6 +135,8 @@ func (r *SnapshotReceiver) validateEntry(key, value []byte) (segment, error) {
 		_, err = layout.DecodeStoredRow(key, value)
 	case decoded.segment.table == tableChanges:
 		_, err = decodeChangeRecord(key, value)
+	case decoded.segment.isKeyed():
+		err = verifyKeyedRecord(key, value)
 	default:
 		_, err = decodeRecord(key, value)
 	}
