@@ -49,6 +49,9 @@ type connection struct {
 	capFraction float64
 	// protectedTenant is the tenant within whose share the connection is exempt from eviction, or nil.
 	protectedTenant *quota.Tenant
+	// latestTenant is that of the latest request. isShared is set once there has been another, as on a proxy's connection.
+	latestTenant *quota.Tenant
+	isShared     bool
 }
 
 // getArrivalTime returns when the data read last arrived, if the connection can tell. A process that waits for a CPU sees

@@ -113,6 +113,10 @@ func (e *exchange) waitToRefuse() {
 	if e.isLast {
 		cost += connectionCost
 	}
+	if e.connection.isShared {
+		// Other tenants wait for this connection, as they do for a new one.
+		cost *= float64(refusalWindow) / acceptWindow
+	}
 	// A short timeout must not be a way around the queue.
 	maxWait := max(e.call.Timeout()-time.Since(e.startedAt), quota.MaxAcceptedWait)
 	s := e.server

@@ -150,16 +150,25 @@ func TestRefusalsAreImmediateWhileTheCPUHasRoom(t *testing.T) {
 
 // The proxy has 4 connections, so another tenant's call waits for the refusals ahead of it, but for no hint.
 func TestSharedProxyServesItsOtherTenants(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, _ := startRefusing(t, Options{MaxConnectionRequests: 200})
-		proxy := &httputil.ReverseProxy{Transport: f.newTransport(4), Rewrite: func(*httputil.ProxyRequest) {}}
-		send := func(tenant string) { proxy.ServeHTTP(httptest.NewRecorder(), newTenantGet(tenant)) }
-		startFlood(t, 16, func() func() { return func() { send("heavy") } })
-		for range 3 {
-			time.Sleep(300 * time.Millisecond)
-			requireMaxDuration(t, "another tenant's call", testHint/4, func() { send("light") })
-		}
-	})
+	for hasServedOthers, maxDuration := range map[bool]time.Duration{true: 5 * time.Millisecond, false: testHint / 4} {
+		synctest.Test(t, func(t *testing.T) {
+			f, _ := startRefusing(t, Options{})
+			proxy := &httputil.ReverseProxy{Transport: f.newTransport(4), Rewrite: func(*httputil.ProxyRequest) {}}
+			send := func(tenant string) { proxy.ServeHTTP(httptest.NewRecorder(), newTenantGet(tenant)) }
+			if hasServedOthers {
+				var calls sync.WaitGroup
+				for range 16 {
+					calls.Go(func() { send("light") })
+				}
+				calls.Wait()
+			}
+			startFlood(t, 16, func() func() { return func() { send("heavy") } })
+			for range 3 {
+				time.Sleep(300 * time.Millisecond)
+				requireMaxDuration(t, "another tenant's call", maxDuration, func() { send("light") })
+			}
+		})
+	}
 }
 
 func TestFloodBeyondTheConnectionLimitLeavesOtherTenantsTheirConnections(t *testing.T) {
@@ -193,6 +202,9 @@ func TestStallDoesNotSlowLaterAccepts(t *testing.T) {
 		startedAt := time.Now()
 		callBehindSilentConnections()
 		usualDuration := time.Since(startedAt)
+		if usualDuration > 100*time.Millisecond {
+			t.Errorf("the call took %s on an idle server, expected at most 100ms", usualDuration)
+		}
 		for range 4 * delaySampleCount {
 			f.server.cpuDelay.addSample(time.Now(), time.Second)
 		}
@@ -241,7 +253,7 @@ func TestWaitToBeAcceptedShortensTheTimeoutAndIsNoQueueDelay(t *testing.T) {
 			return respondWith(&wire.Result{Value: []byte("7"), Version: 1})(request)
 		}), Options{})
 		defer server.Close()
-		server.accepts.TryCharge(unknownTenant{}, 100*quota.OverheadBurst)
+		server.accepts.TryStart(time.Now(), unknownTenant{}, 100*quota.OverheadBurst)
 		go func() { _ = server.Serve(stampedListener{listener, sentAt}) }()
 		f := &fixture{t: t, host: network.Host("client")}
 		requireBody(t, f.sendRequest(testGetLine, ""), "7")

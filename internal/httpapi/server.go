@@ -149,6 +149,8 @@ func (e *exchange) serveRequest() {
 	c.headerCharge = quota.Charge{Pool: s.options.Limiter.Requests}
 	if e.tenant != nil {
 		c.headerCharge.Tenant = &e.tenant.Requests
+		c.isShared = c.isShared || c.latestTenant != nil && c.latestTenant != e.tenant
+		c.latestTenant = e.tenant
 	}
 	if !e.isRefused {
 		e.refundOverhead()
