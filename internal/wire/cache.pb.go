@@ -669,6 +669,8 @@ type CacheReport struct {
 	// follower has confirmed the leader's term.
 	CacheableIndexes []uint32     `protobuf:"varint,3,rep,packed,name=cacheable_indexes,json=cacheableIndexes,proto3" json:"cacheable_indexes,omitempty"`
 	Rows             []*CachedRow `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
+	// Unless 0, a node that has confirmed the leader's term for this request, at a position that update has reached.
+	ConfirmingNodeId uint64 `protobuf:"fixed64,5,opt,name=confirming_node_id,json=confirmingNodeId,proto3" json:"confirming_node_id,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -729,6 +731,13 @@ func (x *CacheReport) GetRows() []*CachedRow {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *CacheReport) GetConfirmingNodeId() uint64 {
+	if x != nil {
+		return x.ConfirmingNodeId
+	}
+	return 0
 }
 
 // CacheLogRequest has either an append or a push.
@@ -965,12 +974,13 @@ const file_internal_wire_cache_proto_rawDesc = "" +
 	"generation\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12/\n" +
 	"\abatches\x18\x03 \x03(\v2\x15.kvgate.v1.CacheBatchR\abatches\x12*\n" +
-	"\x05pairs\x18\x04 \x01(\v2\x14.kvgate.v1.NodePairsR\x05pairs\"\xad\x01\n" +
+	"\x05pairs\x18\x04 \x01(\v2\x14.kvgate.v1.NodePairsR\x05pairs\"\xdb\x01\n" +
 	"\vCacheReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12.\n" +
 	"\x06update\x18\x02 \x01(\v2\x16.kvgate.v1.CacheUpdateR\x06update\x12+\n" +
 	"\x11cacheable_indexes\x18\x03 \x03(\rR\x10cacheableIndexes\x12(\n" +
-	"\x04rows\x18\x04 \x03(\v2\x14.kvgate.v1.CachedRowR\x04rows\"\xc0\x02\n" +
+	"\x04rows\x18\x04 \x03(\v2\x14.kvgate.v1.CachedRowR\x04rows\x12,\n" +
+	"\x12confirming_node_id\x18\x05 \x01(\x06R\x10confirmingNodeId\"\xc0\x02\n" +
 	"\x0fCacheLogRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +

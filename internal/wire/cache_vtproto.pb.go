@@ -264,6 +264,7 @@ func (m *CacheReport) CloneVT() *CacheReport {
 	r := new(CacheReport)
 	r.NodeId = m.NodeId
 	r.Update = m.Update.CloneVT()
+	r.ConfirmingNodeId = m.ConfirmingNodeId
 	if rhs := m.CacheableIndexes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -689,6 +690,9 @@ func (this *CacheReport) EqualVT(that *CacheReport) bool {
 				return false
 			}
 		}
+	}
+	if this.ConfirmingNodeId != that.ConfirmingNodeId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1359,6 +1363,12 @@ func (m *CacheReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmingNodeId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ConfirmingNodeId))
+		i--
+		dAtA[i] = 0x29
+	}
 	if len(m.Rows) > 0 {
 		for iNdEx := len(m.Rows) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Rows[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1799,6 +1809,9 @@ func (m *CacheReport) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ConfirmingNodeId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3525,6 +3538,16 @@ func (m *CacheReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmingNodeId", wireType)
+			}
+			m.ConfirmingNodeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfirmingNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5508,6 +5531,16 @@ func (m *CacheReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmingNodeId", wireType)
+			}
+			m.ConfirmingNodeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConfirmingNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1977,7 +1977,9 @@ type ConfirmTermsResponse struct {
 	// Parallel to the request's lists.
 	Confirmed []bool `protobuf:"varint,1,rep,packed,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// The wall clock, in Unix milliseconds. An earlier release leaves it 0.
-	TimeMs        uint64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeMs uint64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// In the invalidation log. Absent if the node has none.
+	CachePosition *CachePosition `protobuf:"bytes,300,opt,name=cache_position,json=cachePosition,proto3" json:"cache_position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2024,6 +2026,13 @@ func (x *ConfirmTermsResponse) GetTimeMs() uint64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *ConfirmTermsResponse) GetCachePosition() *CachePosition {
+	if x != nil {
+		return x.CachePosition
+	}
+	return nil
 }
 
 // SnapshotChunk is one part of a shard's state. The sender waits for the first response, and then keeps
@@ -2322,10 +2331,11 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\tshard_ids\x18\x02 \x03(\x04R\bshardIds\x12\x1f\n" +
 	"\vreplica_ids\x18\x03 \x03(\x04R\n" +
 	"replicaIds\x12\x14\n" +
-	"\x05terms\x18\x04 \x03(\x04R\x05terms\"M\n" +
+	"\x05terms\x18\x04 \x03(\x04R\x05terms\"\x8f\x01\n" +
 	"\x14ConfirmTermsResponse\x12\x1c\n" +
 	"\tconfirmed\x18\x01 \x03(\bR\tconfirmed\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\"\x94\x02\n" +
+	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12@\n" +
+	"\x0ecache_position\x18\xac\x02 \x01(\v2\x18.kvgate.v1.CachePositionR\rcachePosition\"\x94\x02\n" +
 	"\rSnapshotChunk\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -2387,6 +2397,7 @@ var file_internal_wire_replication_proto_goTypes = []any{
 	(*FeedSettings)(nil),         // 33: kvgate.v1.FeedSettings
 	(*Node)(nil),                 // 34: kvgate.v1.Node
 	(NodeCondition)(0),           // 35: kvgate.v1.NodeCondition
+	(*CachePosition)(nil),        // 36: kvgate.v1.CachePosition
 }
 var file_internal_wire_replication_proto_depIdxs = []int32{
 	21, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
@@ -2427,13 +2438,14 @@ var file_internal_wire_replication_proto_depIdxs = []int32{
 	15, // 35: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
 	15, // 36: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
 	8,  // 37: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
-	8,  // 38: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
-	1,  // 39: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	36, // 38: kvgate.v1.ConfirmTermsResponse.cache_position:type_name -> kvgate.v1.CachePosition
+	8,  // 39: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
+	1,  // 40: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replication_proto_init() }
