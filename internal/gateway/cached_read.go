@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/batchorder"
 	"github.com/kiwave/kvgate/internal/gateway/readplan"
 	"github.com/kiwave/kvgate/internal/gateway/rowcache"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -234,6 +235,9 @@ func (e *execution) endHitsLocked(now time.Time, isValidated bool) {
 func (e *execution) completePairLocked(now time.Time) bool {
 	cached := e.cached
 	cached.roundCount = max(cached.roundCount, 1)
+	if e.expectsConfirmationLocked() {
+		return true
+	}
 	getLateTime := func(frame *quorumFrame) time.Time {
 		lateAt := e.getLateTime(now, frame.node, frame.sentAt, frame.hedgeDelay)
 		if !now.Before(lateAt) {
@@ -256,6 +260,22 @@ func (e *execution) completePairLocked(now time.Time) bool {
 	// If every node is late, the leader's path is no faster, and would add to the load.
 	_, hasPair := e.listExpectedNodesLocked(now, func(frame *quorumFrame) time.Time { return frame.sentAt.Add(readplan.FallbackTimeout) })
 	return hasPair
+}
+
+// expectsConfirmationLocked reports whether a leader will have its term confirmed for one of the request's reads. Its report then
+// has both nodes of a pair. A read that overlaps a write goes through the log instead.
+func (e *execution) expectsConfirmationLocked() bool {
+	if !e.quorum.hasLeaderOnly {
+		return false
+	}
+	footprint := batchorder.NewFootprint(e.request.Operations)
+	defer footprint.Release()
+	for index := range e.tasks {
+		if task := &e.tasks[index]; task.state == readplan.TaskInFlight && !task.operation.IsWrite() && !footprint.MayOverlap(task.operation) {
+			return true
+		}
+	}
+	return false
 }
 
 // listExpectedNodesLocked returns the nodes that have reported, and those whose responses are not late by getLateTime. hasPair means

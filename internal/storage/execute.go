@@ -275,7 +275,7 @@ func (e *execution) reply(response *wire.Response) {
 		response.Load.FleetMeanConcurrency = e.node.gateways.load.exchangeReport(now, report, len(e.node.gateways.list.load().GetAddresses()))
 	}
 	if e.fills != nil && response.Failure == nil {
-		response.CacheReport = e.node.completeCacheReport(&e.fills.CacheReport, e.request)
+		response.CacheReport = e.node.completeCacheReport(e.fills, e.request)
 	}
 	e.call.Reply(response)
 	e.memory.charge.Release()

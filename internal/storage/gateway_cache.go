@@ -40,6 +40,8 @@ func (n invalidationHost) SubmitWrite(member *replica.Replica, write *replica.Wr
 type fillReport struct {
 	wire.CacheReport
 	recordedReadCount, rowBytes int
+	// confirmedAt is the position of ConfirmingNodeId.
+	confirmedAt *wire.CachePosition
 }
 
 // prepareFill must precede the read of the last call that s.add has added.
@@ -75,9 +77,21 @@ func (s *readSet) recordFill(index int) {
 	}
 }
 
+// recordConfirmingNode lets a follower's confirmation validate the gateway's cache too, which saves a request with writes an empty
+// frame. The follower has sampled position after the request arrived. The caller holds s.mutex.
+func (s *readSet) recordConfirmingNode(nodeID uint64, position *wire.CachePosition) {
+	if fills := s.execution.fills; fills != nil && !s.finished && position != nil {
+		fills.ConfirmingNodeId = nodeID
+		fills.confirmedAt = position
+	}
+}
+
 // completeCacheReport samples the node's position for a request that has a cache position.
-func (n *Node) completeCacheReport(report *wire.CacheReport, request *wire.Request) *wire.CacheReport {
-	report.NodeId = n.id
-	report.Update = n.invalidations.BuildUpdate(request.CachePosition)
-	return report
+func (n *Node) completeCacheReport(fills *fillReport, request *wire.Request) *wire.CacheReport {
+	fills.NodeId = n.id
+	fills.Update = n.invalidations.BuildUpdate(request.CachePosition)
+	if !fills.Update.Reaches(fills.confirmedAt) {
+		fills.ConfirmingNodeId = 0
+	}
+	return &fills.CacheReport
 }

@@ -111,7 +111,7 @@ func (m *metrics) register(n *Node) {
 	addGauge("response_buffer_bytes", "Memory held by responses.", n.limiter.Responses.Used)
 	addGauge("disk_free_bytes", "Free space in the data directory.", func() int64 { return int64(n.disk.freeBytes.Load()) })
 	addGauge("cache_log_position", "Position in the invalidation log; 0 if the node has none, and so validates no cached read.",
-		func() int64 { return int64(n.invalidations.GetPosition()) })
+		func() int64 { return int64(n.invalidations.GetPosition().GetPosition()) })
 	addGauge("log_pending_bytes", "Log records that wait for the disk.", n.log.PendingBytes)
 	addGauge("recovering_replicas", "Replicas that have restarted and wait for answers from the other voters.", n.countRecoveringReplicas)
 	addGauge("unreachable_peers", "Nodes that do not answer the heartbeats of this one, and share a shard with it or did when they became silent.", n.countUnreachablePeers)

@@ -44,7 +44,7 @@ func (n *Node) answerReadQuery(call *transport.Call, request *wire.Request) {
 		},
 	}
 	if request.CachePosition != nil {
-		response.CacheReport = n.completeCacheReport(&wire.CacheReport{}, request)
+		response.CacheReport = n.completeCacheReport(&fillReport{}, request)
 	}
 	call.Reply(response)
 	call.Arena.Release()

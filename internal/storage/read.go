@@ -210,6 +210,7 @@ func (s *readSet) RecordConfirmations(remote *peer.Peer, confirmations *peer.Con
 			continue
 		}
 		read.confirmed |= 1 << voter
+		s.recordConfirmingNode(remote.ID, confirmations.CachePosition)
 		if read.leadership.IsQuorum(read.confirmed) {
 			s.unconfirmedCount--
 		}

@@ -98,6 +98,8 @@ type replicaHost struct{ *Node }
 
 func (n replicaHost) GetHealth() *health.Status { return n.getHealth() }
 
+func (n replicaHost) GetCachePosition() *wire.CachePosition { return n.invalidations.GetPosition() }
+
 func (n replicaHost) CanAppend() bool { return n.canAppend() }
 
 func (n replicaHost) CanFit(sizeBytes int) bool { return n.canFit(sizeBytes) }

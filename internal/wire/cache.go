@@ -73,6 +73,11 @@ func (x *CacheGrants) Intersects(namespaces *NamespaceSet) bool {
 	return slices.ContainsFunc(x.GetNamespaces(), func(granted *GrantedNamespace) bool { return namespaces.Contains(granted.Id) })
 }
 
+// Reaches reports whether the update brings its recipient to position or beyond. Both may be nil.
+func (x *CacheUpdate) Reaches(position *CachePosition) bool {
+	return x != nil && position != nil && x.Generation == position.Generation && x.Position >= position.Position
+}
+
 // IsCacheableRead reports whether a gateway may answer the operation from cached rows.
 func (x *Operation) IsCacheableRead() bool {
 	return x.Type == OpGet || x.Type == OpRedisRead && !x.HasRedisFlag(RedisConditional) && !x.FetchesScriptClock()

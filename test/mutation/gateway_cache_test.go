@@ -75,6 +75,9 @@ var directedCacheMutations = []directedMutation{
 	{"skip_effective_wait", simulationPath, "TestWriteWaitsForPairThatStillServesAGateway", []substitution{{
 		sequencerPath, "position = min(position, max(pair[0].acknowledged, pair[1].acknowledged))", "_ = pair",
 	}}},
+	{"count_follower_ahead_of_leader", simulationPath, "TestConfirmingFollowerCountsOnlyIfItsLeaderHasCaughtUp", []substitution{{
+		"internal/storage/gateway_cache.go", "!fills.Update.Reaches(fills.confirmedAt)", "false",
+	}}},
 	{"restore_without_mark", simulationPath, "TestRestoreAndDropEndCachedReads", []substitution{{
 		cacheGrantsPath, "return blocksGrantedNamespace(grants, operation)", "return false",
 	}}},

@@ -85,8 +85,13 @@ func (l *Lookup) keepOrder() {
 
 // RecordReport applies the report of a response to one of the request's frames, which may be nil.
 func (c *Cache) RecordReport(lookup *Lookup, report *wire.CacheReport) {
-	if c.Apply(report.GetUpdate()) && report.Update.Generation == lookup.generation && !slices.Contains(lookup.nodeIDs, report.NodeId) {
-		lookup.nodeIDs = append(lookup.nodeIDs, report.NodeId)
+	if !c.Apply(report.GetUpdate()) || report.Update.Generation != lookup.generation {
+		return
+	}
+	for _, nodeID := range [...]uint64{report.NodeId, report.ConfirmingNodeId} {
+		if nodeID != 0 && !slices.Contains(lookup.nodeIDs, nodeID) {
+			lookup.nodeIDs = append(lookup.nodeIDs, nodeID)
+		}
 	}
 }
 

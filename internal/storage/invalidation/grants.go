@@ -18,7 +18,7 @@ func (s *Service) updateGrants(grants *wire.CacheGrants) {
 		}
 		isWithdrawal := !grants.Covers(state.CacheGrants)
 		// A grant before the log works, as during an upgrade, would only get writes refused.
-		if !isWithdrawal && (state.CacheGrants.Covers(grants) || s.GetPosition() == 0) || !s.host.CanAppend() {
+		if !isWithdrawal && (state.CacheGrants.Covers(grants) || s.GetPosition() == nil) || !s.host.CanAppend() {
 			continue
 		}
 		if _, isRunning := s.grantChanges.LoadOrStore(member.ShardID, true); isRunning {

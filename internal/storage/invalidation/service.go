@@ -117,9 +117,13 @@ func (s *Service) BuildUpdate(known *wire.CachePosition) *wire.CacheUpdate {
 	return s.tail.BuildUpdate(s.host.ClusterState().GetGeneration(), known, false)
 }
 
-// GetPosition returns the node's position in the log, or 0.
-func (s *Service) GetPosition() uint64 {
-	return s.tail.GetPosition(s.host.ClusterState().GetGeneration())
+// GetPosition returns the node's position in the log, or nil.
+func (s *Service) GetPosition() *wire.CachePosition {
+	generation := s.host.ClusterState().GetGeneration()
+	if position := s.tail.GetPosition(generation); position != 0 {
+		return &wire.CachePosition{Generation: generation, Position: position}
+	}
+	return nil
 }
 
 // Handle serves wire.Method_METHOD_CACHE_LOG. It reads only memory, so it bypasses admission, and does not block.

@@ -37,6 +37,8 @@ type Confirmations struct {
 	IsAnswered bool
 	// TimeMs is the peer's wall clock at its answer, or 0 if it runs an earlier release.
 	TimeMs uint64
+	// CachePosition is the peer's at its answer, or nil.
+	CachePosition *wire.CachePosition
 }
 
 // IsConfirmed reports whether the round had query and the peer confirmed it.
@@ -182,6 +184,7 @@ func (p *Peer) finishConfirmRound(round *confirmRound, response *wire.ConfirmTer
 	}
 	p.set.config.ConfirmRounds.Inc()
 	round.confirmations.confirmed, round.confirmations.TimeMs = response.GetConfirmed(), response.GetTimeMs()
+	round.confirmations.CachePosition = response.GetCachePosition()
 	round.confirmations.IsAnswered = response != nil
 	for _, read := range round.reads {
 		read.RecordConfirmations(p, &round.confirmations)

@@ -100,6 +100,7 @@ func (r *Replica) FindFollowerDataIndex(appliedIndex, touchIndex uint64) uint64 
 func (s *Set) HandleConfirmTerms(call *transport.Call, request *wire.ConfirmTermsRequest) {
 	response := &wire.ConfirmTermsResponse{Confirmed: make([]bool, len(request.ShardIds)), TimeMs: uint64(max(s.config.Peers.ReadClock().WallMs, 0))}
 	if s.config.Peers.IsAddressedHere(request.Envelope) && len(request.ReplicaIds) == len(request.ShardIds) && len(request.Terms) == len(request.ShardIds) {
+		response.CachePosition = s.host.GetCachePosition()
 		table := s.GetTable()
 		for index, shardID := range request.ShardIds {
 			if member := table.ByShard[shardID]; member != nil && member.ID == request.ReplicaIds[index] {

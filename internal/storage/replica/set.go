@@ -46,6 +46,8 @@ type Metrics struct {
 
 // Host is what replicas need to know of their node. None of its methods blocks.
 type Host interface {
+	// GetCachePosition returns the node's position in the invalidation log, or nil.
+	GetCachePosition() *wire.CachePosition
 	// ClusterState returns nil until the node belongs to a cluster.
 	ClusterState() *wire.ClusterState
 	// GetHealth returns the status as of the last tick. The caller must not modify it.

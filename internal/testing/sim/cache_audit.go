@@ -64,7 +64,7 @@ func (c *Cluster) auditCache(ctx context.Context, kv *client.Client) int {
 	random := newRandom(20)
 	for ; ctx.Err() == nil; time.Sleep(drawDuration(random, 100*time.Millisecond, 10*time.Second)) {
 		// A failure is one more way for the nodes to learn of a change late.
-		_ = c.SetCachedPrefixes(drawElement(random, [][]string{{""}, {""}, {""}, {cacheAuditPrefix}, nil})...)
+		_ = c.SetCachedPrefixes(drawElement(random, [][]string{{""}, {""}, {cacheAuditPrefix}, {cacheAuditPrefix}, nil})...)
 	}
 	group.Wait()
 	return int(audit.readCount.Load())
@@ -147,17 +147,24 @@ func (a *cacheAudit) runReader(ctx context.Context, gatewayName string, random *
 		if random.IntN(3) == 0 {
 			read = NewRedisOperation(target.key, fmt.Sprintf("hmget %s a b", target.key))
 		}
+		// Beside a write, the leader's confirmation of another read validates the cache.
+		var others []*wire.Operation
+		if random.IntN(8) == 0 {
+			other := fmt.Append(nil, "uncached-", random.IntN(4))
+			others = []*wire.Operation{{Type: wire.OpDelete, PartitionKey: other}, {Type: wire.OpGet, PartitionKey: other, SortKey: other}}
+		}
 		reads.TryGo(func() error {
-			a.checkRead(gatewayName, target, read)
+			a.checkRead(gatewayName, target, read, others)
 			return nil
 		})
 	}
 	_ = reads.Wait() // No function returns an error.
 }
 
-func (a *cacheAudit) checkRead(gatewayName string, target *auditedPartition, read *wire.Operation) {
+func (a *cacheAudit) checkRead(gatewayName string, target *auditedPartition, read *wire.Operation, others []*wire.Operation) {
 	request, response := &wire.Request{Namespace: a.options.Namespace.Name, Operations: []*wire.Operation{read}}, &wire.Response{}
 	request.SetTimeout(reportTimeout)
+	request.Operations = append(request.Operations, others...)
 	minValue := target.minValue.Load()
 	if a.Call(gatewayName, wire.Method_METHOD_EXECUTE, request, response) != nil {
 		return

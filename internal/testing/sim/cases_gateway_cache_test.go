@@ -189,6 +189,44 @@ func TestCachedStringHasTheFingerprintOfItsLeader(t *testing.T) {
 	}, disableController)
 }
 
+// The follower s1 has the invalidation of a write, and the leader s0 of the request's other operations lacks it.
+func TestConfirmingFollowerCountsOnlyIfItsLeaderHasCaughtUp(t *testing.T) {
+	runCacheScenario(t, sim.Options{ShardCount: 2}, func(t *testing.T, s cacheScenario) {
+		s.TransferLeadership(1, "s1")
+		s.TransferLeadership(2, "s0")
+		other := s.getUnusedKey().Partition
+		for s.FindShard(other) != 2 {
+			other = s.getUnusedKey().Partition
+		}
+		cached := cachedPrefix
+		for s.FindShard(cached) != 1 {
+			cached += "-"
+		}
+		readBesideWrite := func() *wire.Result {
+			operations := []*wire.Operation{newGet(cached, ""), newGet(other, "a"), newPut(other, "b", "")}
+			request, response := &wire.Request{Namespace: "default", Operations: operations}, &wire.Response{}
+			s.requireNoError(s.Call("g0", wire.Method_METHOD_EXECUTE, request, response))
+			return response.ResultAt(0)
+		}
+		s.fill(newGet(cached, ""))
+		s.Partition([]string{"g0"}, []string{"s1", "s2"})
+		hitCount := s.counter.CountCacheReads("hit")
+		if result := readBesideWrite(); s.counter.CountCacheReads("hit") == hitCount {
+			t.Errorf("result=%v is no hit, although the leader's follower can validate it", result)
+		}
+		s.setFilter(func(sent frame) frameAction {
+			if sent.to == "s0" && sent.decodeRequest(wire.Method_METHOD_CACHE_LOG, &wire.CacheLogRequest{}) {
+				return dropFrame
+			}
+			return deliverFrame
+		})
+		s.write(newPut(cached, "", "new"))
+		if result := readBesideWrite(); result.Code == wire.CodeNotFound {
+			t.Errorf("stale read: result=%v", result)
+		}
+	}, disableController)
+}
+
 func TestPublishedValueSavesTheRefill(t *testing.T) {
 	runCacheScenario(t, sim.Options{GatewayCount: 4}, func(t *testing.T, s cacheScenario) {
 		time.Sleep(5 * time.Second)
