@@ -271,7 +271,8 @@ func (e *execution) expectsConfirmationLocked() bool {
 	footprint := batchorder.NewFootprint(e.request.Operations)
 	defer footprint.Release()
 	for index := range e.tasks {
-		if task := &e.tasks[index]; task.state == readplan.TaskInFlight && !task.operation.IsWrite() && !footprint.MayOverlap(task.operation) {
+		task := &e.tasks[index]
+		if task.state == readplan.TaskInFlight && !task.operation.IsWrite() && !footprint.MayOverlap(task.operation) {
 			return true
 		}
 	}

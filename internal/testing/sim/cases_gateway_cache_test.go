@@ -205,6 +205,7 @@ func TestConfirmingFollowerCountsOnlyIfItsLeaderHasCaughtUp(t *testing.T) {
 		readBesideWrite := func() *wire.Result {
 			operations := []*wire.Operation{newGet(cached, ""), newGet(other, "a"), newPut(other, "b", "")}
 			request, response := &wire.Request{Namespace: "default", Operations: operations}, &wire.Response{}
+			request.SetTimeout(500 * time.Millisecond)
 			s.requireNoError(s.Call("g0", wire.Method_METHOD_EXECUTE, request, response))
 			return response.ResultAt(0)
 		}
