@@ -13,6 +13,8 @@ const (
 	// SilenceTimeout is the time without an acknowledgement after which a node's pairs are removed, so that the failure of a
 	// second node blocks no write.
 	SilenceTimeout = time.Second
+	// maxFailedPushCount ends that time early for a node whose pushes fail at once, as after the end of its process.
+	maxFailedPushCount = 4
 	// A batch above maxBatchInvalidations invalidates everything instead, and so does the replicated copy of one above
 	// maxStoredInvalidations, which only the next leader reads.
 	maxBatchInvalidations  = 4096
@@ -58,6 +60,7 @@ type member struct {
 	// The process with incarnation has no position, and may take any from headPosition on.
 	incarnation, headPosition uint64
 	answeredAt                time.Time
+	failedPushCount           int
 	isResponsive, isRetired   bool
 }
 
@@ -95,7 +98,8 @@ func (s *Sequencer) ObserveCluster(now time.Time, state *wire.ClusterState) {
 		s.updateMembers()
 	}
 	for nodeID, node := range s.members {
-		isResponsive := !node.isRetired && (nodeID == s.nodeID || now.Sub(node.answeredAt) < SilenceTimeout)
+		isResponsive := !node.isRetired &&
+			(nodeID == s.nodeID || now.Sub(node.answeredAt) < SilenceTimeout && node.failedPushCount < maxFailedPushCount)
 		s.mayChangePairs = s.mayChangePairs || isResponsive != node.isResponsive
 		node.isResponsive = isResponsive
 	}
@@ -254,9 +258,11 @@ func (s *Sequencer) RecordResponse(now time.Time, nodeID uint64, response *wire.
 		// A node that stays silent would be sent the whole tail again and again.
 		node.position = 0
 		node.incarnation = 0
+		node.failedPushCount++
 	case response.Position != 0:
 		node.position = response.Position
 		node.answeredAt = now
+		node.failedPushCount = 0
 		node.acknowledged = max(node.acknowledged, response.Position)
 	case response.Incarnation != node.incarnation || node.position != 0:
 		node.position = 0

@@ -32,7 +32,10 @@ func (n *Node) newPeerSet() *peer.Set {
 // peerHost implements peer.Host without adding to the exported methods of Node.
 type peerHost struct{ *Node }
 
-func (n peerHost) ObservePeerChange() { n.replicas.TickAll() }
+func (n peerHost) ObservePeerChange() {
+	n.replicas.TickAll()
+	n.invalidations.CheckConnections()
+}
 
 func (n peerHost) SendClusterState(ctx context.Context, channel *transport.Channel) {
 	n.sendClusterState(ctx, channel)

@@ -1,6 +1,10 @@
 package transport
 
-import "sync"
+import (
+	"maps"
+	"slices"
+	"sync"
+)
 
 // Pool is a concurrent map of address to Channel, for control traffic.
 type Pool struct {
@@ -35,6 +39,16 @@ func (p *Pool) Get(address string) *Channel {
 // Network returns the network that the pool's channels dial, with its credentials.
 func (p *Pool) Network() Network {
 	return p.options.Network
+}
+
+// CheckLiveness calls Channel.CheckLiveness on every channel.
+func (p *Pool) CheckLiveness() {
+	p.mutex.Lock()
+	channels := slices.Collect(maps.Values(p.channels))
+	p.mutex.Unlock()
+	for _, channel := range channels {
+		channel.CheckLiveness()
+	}
 }
 
 // Remove closes the channel to address, if there is one. A later Get creates a new channel.

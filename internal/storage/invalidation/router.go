@@ -29,7 +29,9 @@ type router struct {
 func (r *router) initialize(service *Service) {
 	r.service = service
 	r.relayUntil = map[uint64]time.Time{}
-	r.pool = transport.NewPool(transport.ChannelOptions{Network: service.config.Network, Loops: service.config.Loops})
+	r.pool = transport.NewPool(transport.ChannelOptions{
+		Network: service.config.Network, Loops: service.config.Loops, OnSilence: service.CheckConnections, CountsIdleTime: true,
+	})
 }
 
 func (r *router) preferRelay(nodeID uint64, isPreferred bool) {

@@ -112,6 +112,10 @@ func (s *Service) Run() {
 // ObserveLeadershipChange lets a new leader of the log start at once. It does not block.
 func (s *Service) ObserveLeadershipChange() { s.wake.Notify() }
 
+// CheckConnections finds dropped flows among the log's idle connections. Otherwise an append, its relay and the pushes of a new
+// leader would each wait for their own detection. It does not block.
+func (s *Service) CheckConnections() { s.router.pool.CheckLiveness() }
+
 // BuildUpdate returns what a gateway at known lacks, or nil while the node has no position.
 func (s *Service) BuildUpdate(known *wire.CachePosition) *wire.CacheUpdate {
 	return s.tail.BuildUpdate(s.host.ClusterState().GetGeneration(), known, false)

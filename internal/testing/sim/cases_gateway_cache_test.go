@@ -451,6 +451,26 @@ func TestOneFaultDelaysNoCachedWriteOrRead(t *testing.T) {
 	}
 }
 
+// The log's idle connections must be replaced together with those of Raft, not one after the other on their first use.
+func TestCachedWritesResumeAfterDroppedFlows(t *testing.T) {
+	runCacheScenario(t, sim.Options{StorageCount: 6, ShardCount: 12}, func(t *testing.T, s cacheScenario) {
+		writeToAllShards := func() (slowest time.Duration) {
+			for index := range 48 {
+				slowest = max(slowest, s.write(newPut(fmt.Sprint(cachedPrefix, index), "", "")))
+			}
+			return slowest
+		}
+		writeToAllShards()
+		for _, name := range s.StorageNames()[:3] {
+			s.DropFlows([]string{name}, s.StorageNames())
+			time.Sleep(4 * time.Second)
+			if slowest := writeToAllShards(); slowest > 200*time.Millisecond {
+				t.Errorf("a write took %s after the flows of node=%s were dropped", slowest, name)
+			}
+		}
+	}, disableController)
+}
+
 func TestBurstOfWritesSendsFewInvalidations(t *testing.T) {
 	runCacheScenario(t, sim.Options{}, func(t *testing.T, s cacheScenario) {
 		s.fill(newGet(cachedPrefix, ""))
