@@ -146,6 +146,22 @@ func TestNoPairValidatesBelowEffectivePosition(t *testing.T) {
 	}
 }
 
+func TestFailedPushesRemovePairsBeforeSilenceTimeout(t *testing.T) {
+	now := time.Unix(100, 0)
+	replicas := []*wire.Replica{{NodeId: 1}, {NodeId: 2}, {NodeId: 3}}
+	state := &wire.ClusterState{Shards: []*wire.ShardDescriptor{{ShardId: 1, Replicas: replicas}}}
+	state.Config = &wire.ClusterConfig{Namespaces: []*wire.Namespace{{CachedPrefixes: []string{""}}}}
+	pairs := findSharingPairs(state).Encode(1)
+	sequencer := NewSequencer(now, 1, 1, &wire.CacheLog{Position: 1, ListedPairs: pairs, RequiredPairs: pairs}, state, &Tail{})
+	for range maxFailedPushCount {
+		sequencer.RecordResponse(now, 3, nil)
+	}
+	sequencer.ObserveCluster(now, state)
+	if listed := DecodePairs(sequencer.Propose().ListedPairs); len(listed) != 1 {
+		t.Errorf("listed=%v, expected only the pair of nodes 1 and 2", listed)
+	}
+}
+
 func TestValueIsDroppedAfterLaterInvalidation(t *testing.T) {
 	tail := &Tail{}
 	sequencer := NewSequencer(time.Time{}, 1, 1, nil, &wire.ClusterState{}, tail)
