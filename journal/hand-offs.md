@@ -105,6 +105,20 @@ Faulting them in ahead of use, as a storage node does, raised the peak in `TestG
 A storage node aimed for a collection every 2 s, so less allocation would not have made them rarer. It now uses its whole headroom from about 13 MB/s on. That was not timed by itself.
 The generator was thought to collect ten times a second, but it had a ballast. The same policy now replaces that.
 
+## Removing tables
+
+The worst windows of [the long run](background-work.md#seven-minutes) overlapped removals of tables. The file system is mounted with `discard`, so an `unlink` keeps the disk busy until
+all its blocks are free. One thread synced 8 KiB every 0.5 ms while another removed 64 MiB, eight times on a shared machine. The figures are each period's slowest sync.
+
+| Period | Its length, ms | Slowest sync, ms |
+| --- | --- | --- |
+| No removal | 200 | 5 to 9 |
+| `unlink` | 15 to 35 | 10 to 28 |
+| Truncating the unlinked file by 2 MiB every 5 ms | 210 to 260 | 5 to 8 six times, 16 and 19 |
+
+A compaction of level 0 removes ten times as much, one file after another. The engine now truncates in steps, and pauses three times as long as each step took. It leaves a table that a checkpoint links to.
+Pebble's own pacing was not used, because it spaces whole files. **No long run has shown yet that this removes those windows.**
+
 ## Not built
 
 - **Pooling the remaining allocations.** No site is above 0.5% of the samples, and a pool costs about as much as the allocator, since both touch cold memory.

@@ -74,7 +74,7 @@ profile, generating and checking took 0.9 µs; the rest was the SDK, the transpo
 
 The generator adds a 16 MiB heap ballast per CPU, so that collections stay rare although its live heap is small. A high
 `GOGC` would do that too, but would also multiply the heap when an overload leaves thousands of actions outstanding.
-The ballast's gain has not been measured by itself.
+The ballast's gain has not been measured by itself. [A collection policy](hand-offs.md#whole-builds) has since replaced it.
 
 ## YAML
 
