@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -85,6 +86,15 @@ func startCluster(t *testing.T, options localcluster.Options) *localcluster.Clus
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
 	return cluster
+}
+
+func applyConfig(t *testing.T, cluster *localcluster.Cluster, config string) {
+	t.Helper()
+	apply := exec.CommandContext(t.Context(), binaryPath, "config", "apply", "-", "--cluster", cluster.ManifestPath())
+	apply.Stdin = strings.NewReader(config)
+	if output, err := apply.CombinedOutput(); err != nil {
+		t.Fatalf("config apply: %v: %s", err, output)
+	}
 }
 
 func newTestContext(t *testing.T) context.Context {

@@ -2,7 +2,6 @@ package redis
 
 import (
 	"fmt"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -16,11 +15,7 @@ func TestRepliesUnderAShardKeyEqualValkeys(t *testing.T) {
 	t.Parallel()
 	valkeyAddress := startValkey(t)
 	cluster := startCluster(t, localcluster.Options{SidecarArgs: []string{"--namespace", "chat"}})
-	apply := exec.CommandContext(t.Context(), binaryPath, "config", "apply", "-", "--cluster", cluster.ManifestPath())
-	apply.Stdin = strings.NewReader(`namespaces: [default, {name: chat, shard_key: {separator: ":", field: 2}}]`)
-	if output, err := apply.CombinedOutput(); err != nil {
-		t.Fatalf("config apply: %v: %s", err, output)
-	}
+	applyConfig(t, cluster, `namespaces: [default, {name: chat, shard_key: {separator: ":", field: 2}}]`)
 	valkey, kvgate := dialRedis(t, valkeyAddress), dialRedis(t, findSidecar(cluster).RedisAddress)
 	kvgate.runCommand(t, "kvgate.crosspartition", "split")
 	first, second := shardkeys.FindCollidingKeys()
