@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Run burst and overload scenarios, and print one line of figures for each.
 
-Usage: run_scenarios.py BIN_DIRECTORY [--jobs N] [--reports DIRECTORY] SCENARIO[:SEED[:CAPACITY]]... [-- KVBENCH_ARGUMENT...]
+Usage: run_scenarios.py BIN_DIRECTORY [--jobs N] [--reports DIRECTORY] SCENARIO[:SEED[:CAPACITY]]...
+                        [-- KVBENCH_ARGUMENT...]
 
 Concurrent jobs get equal, separate parts of the allowed CPUs. A figure that misses its target ends with `!`.
 The line ends with the baseline traffic's p99 in each second before, during and after the bursts.
@@ -59,7 +60,7 @@ def format_report(report: dict[str, Any]) -> str:
 
 
 def format_timeline(report: dict[str, Any]) -> str:
-    """Return a character per second: the baseline traffic's mean interval p99 over its usual p99, up to 9, or `x` for failures."""
+    """Return a character per second: the baseline traffic's p99 over its usual p99, up to 9, or `x` for failures."""
     if not report["bursts"] or report["baseline_p99_ms"] is None:
         return ""
     seconds: dict[int, list[float | None]] = {}
@@ -74,7 +75,9 @@ def format_timeline(report: dict[str, Any]) -> str:
     return "|".join("".join(part) for part in (characters[:start], characters[start:end], characters[end:]))
 
 
-def run_scenario(bin_directory: Path, job: str, cpus: list[int], report_directory: Path, arguments: list[str]) -> tuple[str, bool]:
+def run_scenario(
+    bin_directory: Path, job: str, cpus: list[int], report_directory: Path, arguments: list[str]
+) -> tuple[str, bool]:
     """Return the line of one run, and whether it passed."""
     scenario, *options = job.split(":")
     name = ":".join([Path(scenario).stem, *options])
@@ -91,7 +94,10 @@ def run_scenario(bin_directory: Path, job: str, cpus: list[int], report_director
     report = json.loads(report_path.read_text())
     has_passed = exit_code == 0 and report.get("passed", True)
     wrong_answers = f" wrong_answers={report['wrong_answers']}" if report["wrong_answers"] else ""
-    return f"{name} {'PASS' if has_passed else 'MISS'}{wrong_answers} {format_report(report)} {format_timeline(report)}", has_passed
+    return (
+        f"{name} {'PASS' if has_passed else 'MISS'}{wrong_answers} {format_report(report)} {format_timeline(report)}",
+        has_passed,
+    )
 
 
 def main() -> int:
@@ -118,7 +124,9 @@ def main() -> int:
         def run_job(job: str) -> bool:
             cpus = idle_cpus.get()
             try:
-                line, has_passed = run_scenario(options.bin_directory, job, cpus, report_directory, sys.argv[separator_index + 1 :])
+                line, has_passed = run_scenario(
+                    options.bin_directory, job, cpus, report_directory, sys.argv[separator_index + 1 :]
+                )
             finally:
                 idle_cpus.put(cpus)
             print(line, flush=True)
