@@ -22,6 +22,7 @@ The least is for actions that share no frame: 12 stages, 122 frames and 6 log en
 | Context switches | 36; 4 | 87; 7 | 237; 19 | 12, 42, 95 |
 | Allocated at saturation | | 530 objects, 65 KB | 1,030 objects, 235 KB | 45 KB of log entries |
 
+The allocation figures are sampled. Exact counters at 150 actions/s gave 820 objects and 76 KB for gateways, and 2,700 and 287 KB for storage.
 The unloaded column of storage includes its idle work. Sends are at the protocol's minimum, and the other system calls are four times theirs, but each of those takes about 1 µs.
 At saturation the allocator has 7% of all samples, the pools 3%, copies 3% and Go's scheduler 6%. No function outside the kernel has more than 3%.
 
@@ -122,6 +123,7 @@ Pebble's own pacing was not used, because it spaces whole files. **No long run h
 ## Not built
 
 - **Pooling the remaining allocations.** No site is above 0.5% of the samples, and a pool costs about as much as the allocator, since both touch cold memory.
+  One slab for a response's evidence removed 11% of a gateway's objects but only 2% of its bytes, and was not kept.
 - **The gateway's clock in place of the probe,** if it is in another zone and agrees with the leader's. It could gain two thirds of the bound above. But a TTL would then depend on the zone
   label of a gateway being true, and gateways often share machines with storage nodes.
 - **One connection for appends and acknowledgements, and fewer probes.** [fewer-frames.md](fewer-frames.md#probes-and-acknowledgements) has the reasons, and sharing a write gained nothing above.
