@@ -66,6 +66,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Request records](request-ids.md)
 - [Erasure and keyed request records](erasure.md)
 - [The change feed](change-feed.md)
+- [Continuous backup](continuous-backup.md)
 - [Appends with sort keys that the shard assigns](append.md)
 - [The expiry of a Redis hash](hash-expiry.md)
 - [The packages of a storage node](storage-packages.md)

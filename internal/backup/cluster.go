@@ -210,6 +210,19 @@ func (c *Cluster) callNode(ctx context.Context, address string, method wire.Meth
 	return nil
 }
 
+// executeOperation sends a request with one operation.
+func (c *Cluster) executeOperation(ctx context.Context, address string, method wire.Method, request *wire.Request) (*wire.Result, error) {
+	request.SetTimeout(c.options.CallTimeout)
+	response := &wire.Response{}
+	if err := c.callNode(ctx, address, method, request, response); err != nil {
+		return nil, err
+	}
+	if response.Failure == nil && len(response.Results) != 1 {
+		return nil, fmt.Errorf("address=%s returned %d results, expected 1", address, len(response.Results))
+	}
+	return response.ResultAt(0), nil
+}
+
 // retryCall repeats an idempotent call to a storage node. Overload does not count toward the timeout, because this
 // command's other ranges can occupy all of a node's snapshots for longer than that.
 func (c *Cluster) retryCall(ctx context.Context, attempt func() (*wire.Result, error)) error {

@@ -56,6 +56,18 @@ type fileBuffers struct {
 	entries, compressed []byte
 }
 
+func newEncoder(concurrency int) (*zstd.Encoder, error) {
+	return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(compressionWindowBytes),
+		zstd.WithEncoderConcurrency(concurrency))
+}
+
+func newCreation(cluster *Cluster, store objectstore.Store, options CreateOptions, encoder *zstd.Encoder, progress *Progress) *creation {
+	c := &creation{CreateOptions: options, cluster: cluster, store: store, progress: progress, encoder: encoder}
+	c.buffers.New = func() any { return &fileBuffers{} }
+	progress.startRange("backup", c.Worker.getHashRange())
+	return c
+}
+
 // Create writes a backup of cluster to store, which must be empty unless the options continue a backup.
 func Create(
 	ctx context.Context, cluster *Cluster, store objectstore.Store, options CreateOptions, progress *Progress,
@@ -63,15 +75,12 @@ func Create(
 	if err := cluster.checkReadable(); err != nil {
 		return nil, err
 	}
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(compressionWindowBytes),
-		zstd.WithEncoderConcurrency(cluster.options.Parallelism))
+	encoder, err := newEncoder(cluster.options.Parallelism)
 	if err != nil {
 		return nil, err
 	}
 	defer encoder.Close()
-	c := &creation{CreateOptions: options, cluster: cluster, store: store, progress: progress, encoder: encoder}
-	c.buffers.New = func() any { return &fileBuffers{} }
-	progress.startRange("backup", c.Worker.getHashRange())
+	c := newCreation(cluster, store, options, encoder, progress)
 	if err := c.claimStore(ctx); err != nil {
 		return nil, err
 	}
@@ -130,18 +139,19 @@ func (c *creation) claimStore(ctx context.Context) error {
 	return nil
 }
 
+// findAnyObject returns the name of an object, or "" if the store is empty.
+func findAnyObject(ctx context.Context, store objectstore.Store) (string, error) {
+	for object, err := range store.List(ctx, "") {
+		return object.Name, err
+	}
+	return "", nil
+}
+
 // checkLocation reports whether the store has a header, and refuses one with other content.
 func (c *creation) checkLocation(ctx context.Context) (isStarted bool, err error) {
-	var existingName string
-	for object, err := range c.store.List(ctx, "") {
-		if err != nil {
-			return false, err
-		}
-		existingName = object.Name
-		break
-	}
-	if existingName == "" {
-		return false, nil
+	existingName, err := findAnyObject(ctx, c.store)
+	if existingName == "" || err != nil {
+		return false, err
 	}
 	isStarted, startErr := hasFile(ctx, c.store, headerName)
 	isFinished, finishErr := hasFile(ctx, c.store, manifestName)
@@ -161,6 +171,17 @@ func (c *creation) writeShare(ctx context.Context) error {
 	if isFinished, err := hasFile(ctx, c.store, manifestName); isFinished || err != nil {
 		return err
 	}
+	if err := c.writeMissingParts(ctx); err != nil {
+		return err
+	}
+	shares, err := c.collectShares(ctx)
+	if err != nil || shares == nil {
+		return err
+	}
+	return c.writeManifest(ctx, shares)
+}
+
+func (c *creation) writeMissingParts(ctx context.Context) error {
 	missing, err := c.findMissingRanges(ctx)
 	if err != nil {
 		return err
@@ -175,14 +196,7 @@ func (c *creation) writeShare(ctx context.Context) error {
 	if c.Namespace != "" {
 		parts.namespaces = c.namespaces.Included
 	}
-	if err := c.cluster.traverseRanges(ctx, missing, parts); err != nil {
-		return err
-	}
-	shares, err := c.collectShares(ctx)
-	if err != nil || shares == nil {
-		return err
-	}
-	return c.writeManifest(ctx, shares)
+	return c.cluster.traverseRanges(ctx, missing, parts)
 }
 
 func (c *creation) addPart(index *partIndex) {
@@ -201,6 +215,7 @@ func (c *creation) writePart(ctx context.Context, source *snapshot) error {
 	written := &part{
 		First: Hex(source.HashRange.First), Last: Hex(source.HashRange.Last), SnapshotID: Hex(source.SnapshotId),
 		LastVersion: source.State.LastVersion, RequestWatermarkMs: source.State.RequestWatermarkMs,
+		TimeMs: max(source.NowMs, source.State.TimeMs),
 	}
 	files := []dataFile{}
 	for !source.isRead {

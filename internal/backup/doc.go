@@ -8,5 +8,6 @@
 //   - No byte of a file is used before its checksum has been verified.
 //   - A restore loads only namespace IDs that it has reserved, and publishes their names once every shard has all entries.
 //   - Workers share only the store and the cluster, and each of their steps may be repeated.
+//   - A continuous backup has one log per worker, whose indexes only one process can create. Its erasures precede their index.
 //   - Memory is proportional to the parallelism and the part count, not to the data.
 package backup

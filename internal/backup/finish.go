@@ -74,7 +74,7 @@ func (c *creation) writeManifest(ctx context.Context, shares []*share) error {
 		finished.Parts = append(finished.Parts, written.Parts...)
 		finished.formatVersion = max(finished.formatVersion, written.formatVersion)
 	}
-	if err := checkTiling(finished.Parts); err != nil {
+	if err := checkTiling(finished.Parts, newFullRange()); err != nil {
 		return newDamageError(c.store, shareDirectory, "%v", err)
 	}
 	finished.Summary = c.summarize(finished.Parts)

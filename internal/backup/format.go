@@ -143,9 +143,9 @@ func listMissingWorkers(ctx context.Context, store objectstore.Store) (map[int][
 	return missing, nil
 }
 
-// checkTiling returns an error unless parts cover the hashes of the data shards once, in order.
-func checkTiling(parts []*part) error {
-	rest := newFullRange()
+// checkTiling returns an error unless parts cover hashRange once, in order.
+func checkTiling(parts []*part, hashRange *wire.HashRange) error {
+	rest := hashRange
 	for index, listed := range parts {
 		if listed == nil || !rest.Covers(listed.getHashRange()) || uint64(listed.First) != rest.First {
 			return fmt.Errorf("parts[%d] does not follow the part before it", index)
@@ -175,6 +175,8 @@ type part struct {
 	// LastVersion and RequestWatermarkMs are those of the shard.
 	LastVersion        uint64 `json:"last_version,string"`
 	RequestWatermarkMs uint64 `json:"request_watermark_ms"`
+	// TimeMs is the cluster's at the snapshot. It is 0 in the backups of earlier releases.
+	TimeMs uint64 `json:"time_ms,omitempty"`
 	// AbandonedShardID is 0 unless the part is empty because that shard was abandoned.
 	AbandonedShardID uint64 `json:"abandoned_shard_id,omitempty"`
 	Counts

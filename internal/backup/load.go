@@ -216,15 +216,10 @@ func (c *Cluster) sendRestoreStep(
 		ClusterId: c.ID(), NamespaceId: restoreNamespaceID, Tenant: restoreTenant, Priority: restorePriority,
 		Operations: []*wire.Operation{{Type: wire.OpRestore, Value: value, Options: &wire.OperationOptions{HashRange: hashRange}}},
 	}
-	request.SetTimeout(c.options.CallTimeout)
-	response := &wire.Response{}
-	if err := c.callNode(ctx, address, wire.Method_METHOD_RESTORE, request, response); err != nil {
+	result, err := c.executeOperation(ctx, address, wire.Method_METHOD_RESTORE, request)
+	if err != nil {
 		return nil, err
 	}
-	if response.Failure == nil && len(response.Results) != 1 {
-		return nil, fmt.Errorf("address=%s returned %d results, expected 1", address, len(response.Results))
-	}
-	result := response.ResultAt(0)
 	if result.Code == wire.CodeOK {
 		// A node with foreground traffic asks for a pause after an applied step.
 		select {

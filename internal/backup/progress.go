@@ -101,8 +101,10 @@ func (p *Progress) SetFraction(fraction float64) {
 	p.status.Fraction = fraction
 }
 
-func (p *Progress) finishRange(hashRange *wire.HashRange) {
+func (p *Progress) finishRange(hashRange *wire.HashRange) { p.finishHashes(countHashes(hashRange)) }
+
+func (p *Progress) finishHashes(hashCount float64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.status.Fraction += countHashes(hashRange) / cmp.Or(p.hashCount, math.MaxUint64)
+	p.status.Fraction += hashCount / cmp.Or(p.hashCount, math.MaxUint64)
 }

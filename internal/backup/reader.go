@@ -28,20 +28,39 @@ type Reader struct {
 	decoder        *zstd.Decoder
 	// buffers holds *fileBuffers.
 	buffers sync.Pool
+	// pointInTime is nil unless the parts come from a continuous backup.
+	pointInTime *pointInTime
 }
 
 // Open reads and checks the manifest. The caller must Close the result.
 func Open(ctx context.Context, store objectstore.Store) (*Reader, error) {
-	r := &Reader{store: store, config: &wire.ClusterConfig{}, namespaceNames: map[uint32]string{}, buffers: sync.Pool{New: func() any { return &fileBuffers{} }}}
-	if err := readDocument(ctx, store, manifestName, &r.manifest); err != nil {
+	var read manifest
+	if err := readDocument(ctx, store, manifestName, &read); err != nil {
 		return nil, explainManifestError(ctx, store, err)
 	}
-	if err := r.checkManifest(); err != nil {
+	var r *Reader
+	err := checkTiling(read.Parts, newFullRange())
+	if err == nil {
+		r, err = newReader(store, read)
+	}
+	if err != nil {
 		return nil, newDamageError(store, manifestName, "%v", err)
 	}
-	var err error
-	r.decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxFileBytes))
+	return r, nil
+}
+
+func newReader(store objectstore.Store, described manifest) (r *Reader, err error) {
+	r = &Reader{store: store, manifest: described, config: &wire.ClusterConfig{}, namespaceNames: map[uint32]string{}}
+	r.buffers.New = func() any { return &fileBuffers{} }
+	if err := r.parseConfig(); err != nil {
+		return nil, err
+	}
+	r.decoder, err = newDecoder()
 	return r, err
+}
+
+func newDecoder() (*zstd.Decoder, error) {
+	return zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxFileBytes))
 }
 
 func explainManifestError(ctx context.Context, store objectstore.Store, cause error) error {
@@ -64,7 +83,7 @@ func explainManifestError(ctx context.Context, store objectstore.Store, cause er
 	return newDamageError(store, manifestName, "the file is missing, so the backup is incomplete; %s", advice)
 }
 
-func (r *Reader) checkManifest() error {
+func (r *Reader) parseConfig() error {
 	if err := protojson.Unmarshal(r.manifest.Config, r.config); err != nil {
 		return fmt.Errorf("config: %w", err)
 	}
@@ -74,11 +93,14 @@ func (r *Reader) checkManifest() error {
 	for _, namespace := range r.config.Namespaces {
 		r.namespaceNames[namespace.Id] = namespace.Name
 	}
-	return checkTiling(r.manifest.Parts)
+	return nil
 }
 
 // getHighestCounters returns the highest last_version and request_watermark_ms of any part.
 func (r *Reader) getHighestCounters() (lastVersion, watermarkMs uint64) {
+	if r.pointInTime != nil {
+		lastVersion, watermarkMs = r.pointInTime.lastVersion, r.pointInTime.watermarkMs
+	}
 	for _, listed := range r.manifest.Parts {
 		lastVersion = max(lastVersion, listed.LastVersion)
 		watermarkMs = max(watermarkMs, listed.RequestWatermarkMs)
@@ -86,15 +108,27 @@ func (r *Reader) getHighestCounters() (lastVersion, watermarkMs uint64) {
 	return lastVersion, watermarkMs
 }
 
-// Close releases the decoder.
-func (r *Reader) Close() { r.decoder.Close() }
+// Close releases the decoder and any temporary files.
+func (r *Reader) Close() {
+	if r.decoder.Close(); r.pointInTime != nil {
+		r.pointInTime.close()
+	}
+}
+
+// prepareParts precedes readPart for parts, which are in order.
+func (r *Reader) prepareParts(ctx context.Context, parts []*part, parallelism int, progress *Progress) error {
+	if r.pointInTime == nil {
+		return nil
+	}
+	return r.pointInTime.loadChanges(ctx, parts, parallelism, progress)
+}
 
 // Summary describes the backup.
 func (r *Reader) Summary() *Summary { return &r.manifest.Summary }
 
 // Verify reads and checks every file of worker's share. Its error joins the first *DamageError of each damaged part.
 func (r *Reader) Verify(ctx context.Context, worker Worker, parallelism int, progress *Progress) error {
-	return r.verifyParts(ctx, worker.selectParts(r.manifest.Parts), parallelism, progress)
+	return r.verifyParts(ctx, selectShare(worker, r.manifest.Parts), parallelism, progress)
 }
 
 func (r *Reader) verifyParts(ctx context.Context, parts []*part, parallelism int, progress *Progress) error {
@@ -125,6 +159,9 @@ func runConcurrently(ctx context.Context, count, parallelism int, run func(ctx c
 
 // readPart passes the verified entries of each file to visit, which must not retain them.
 func (r *Reader) readPart(ctx context.Context, listed *part, progress *Progress, visit func(*wire.BackupEntries) error) error {
+	if r.pointInTime != nil {
+		return r.pointInTime.readPart(ctx, listed, progress, visit)
+	}
 	var index partIndex
 	if err := readDocument(ctx, r.store, listed.getIndexName(), &index); err != nil {
 		return err

@@ -98,6 +98,9 @@ func (r *restoration) runPhases(ctx context.Context) (RestoreResult, error) {
 	if r.wasPublished && r.survey.isFinished(r.reserved.Id) {
 		return r.reportEarlierRestore(ctx)
 	}
+	if err := r.source.prepareParts(ctx, r.listPendingParts(r.Worker), r.cluster.options.Parallelism, r.progress); err != nil {
+		return RestoreResult{}, err
+	}
 	if !r.SkipPrecheck {
 		if err := r.source.verifyParts(ctx, r.listPendingParts(r.Worker), r.cluster.options.Parallelism, r.progress); err != nil {
 			return RestoreResult{}, err
@@ -271,12 +274,12 @@ func computeVersionFloor(lastVersion uint64, backupStartedAt, now time.Time) uin
 }
 
 func (r *restoration) listPendingParts(worker Worker) []*part {
-	return r.survey.selectPendingParts(r.reserved.GetId(), worker.selectParts(r.source.manifest.Parts))
+	return r.survey.selectPendingParts(r.reserved.GetId(), selectShare(worker, r.source.manifest.Parts))
 }
 
 func (r *restoration) loadParts(ctx context.Context) error {
 	pending := r.listPendingParts(r.Worker)
-	r.progress.startParts("restore", r.Worker.selectParts(r.source.manifest.Parts), pending)
+	r.progress.startParts("restore", selectShare(r.Worker, r.source.manifest.Parts), pending)
 	// Neighboring parts go to the same shard, so hash order would use few nodes at a time.
 	rand.Shuffle(len(pending), func(i, j int) { pending[i], pending[j] = pending[j], pending[i] })
 	restoreID := r.reserved.Id

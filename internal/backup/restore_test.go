@@ -35,12 +35,12 @@ func TestWorkersDivideHashesAndPartsExactly(t *testing.T) {
 			requireNoError(t, worker.Set(fmt.Sprintf("%d/%d", (number+1)%count, count)))
 			shares = append(shares, &part{First: Hex(worker.getHashRange().First), Last: Hex(worker.getHashRange().Last)})
 		}
-		requireNoError(t, checkTiling(shares))
+		requireNoError(t, checkTiling(shares, newFullRange()))
 		for number := 1; number <= 5; number++ {
-			selected = append(selected, Worker{Number: number, Count: 5}.selectParts(shares)...)
+			selected = append(selected, selectShare(Worker{Number: number, Count: 5}, shares)...)
 		}
 		slices.SortFunc(selected, func(a, b *part) int { return cmp.Compare(a.First, b.First) })
-		requireNoError(t, checkTiling(selected))
+		requireNoError(t, checkTiling(selected, newFullRange()))
 	}
 	for _, text := range []string{"", "3", "5/4", "-1/4", "0/0", "1/4097", "1/2/3", "a/b"} {
 		if err := new(Worker).Set(text); err == nil {

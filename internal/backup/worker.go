@@ -40,10 +40,11 @@ func (w Worker) getHashRange() *wire.HashRange {
 	return wire.GetWorkerRange(w.Number, w.Count)
 }
 
-// selectParts returns the worker's share of the parts of a finished backup.
-func (w Worker) selectParts(parts []*part) (share []*part) {
-	for index := max(w.Number-1, 0); index < len(parts); index += max(w.Count, 1) {
-		share = append(share, parts[index])
+// selectShare returns the worker's share of the parts of a finished backup, or of the streams of a continuous one. It is contiguous,
+// so that a worker's parts need the logs of few streams.
+func selectShare[T any](w Worker, all []T) []T {
+	if !w.isSet() {
+		return all
 	}
-	return share
+	return all[len(all)*(w.Number-1)/w.Count : len(all)*w.Number/w.Count]
 }

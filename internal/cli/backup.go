@@ -28,10 +28,14 @@ type storeFlags struct {
 }
 
 func (f *storeFlags) register(command *cobra.Command) {
+	f.registerAccess(command)
+	command.Flags().Var(&f.worker, "worker", "do one share of the work, such as 3/16; the other workers can run anywhere and at any time")
+}
+
+func (f *storeFlags) registerAccess(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.s3Endpoint, "s3-endpoint", "", "`URL` of an S3-compatible service (or AWS_ENDPOINT_URL; default Amazon S3)")
 	flags.StringVar(&f.keyPath, "key-file", "", "`file` with the age key of an encrypted backup; 'kvgate backup create-key' writes one")
-	flags.Var(&f.worker, "worker", "do one share of the work, such as 3/16; the other workers can run anywhere and at any time")
 }
 
 func (f *storeFlags) openStore(command *cobra.Command, location string) (objectstore.Store, error) {
@@ -67,21 +71,27 @@ func (f *transferFlags) registerNamespaceFilter(command *cobra.Command, usage st
 func newBackupCommand() *cobra.Command {
 	var flags transferFlags
 	var location storeFlags
+	var continuous continuousFlags
 	var resume bool
 	command := &cobra.Command{
 		Use:   "backup LOCATION",
 		Short: "Copy a running cluster to a directory or an S3 bucket",
 		Long: "Copy the rows, request records and configuration of a running cluster to an empty location.\n" +
 			"The backup has every write that was acknowledged before it started, and each partition as of one moment.\n" +
-			"With --worker it is complete once every worker has exited with code 0.\n\n" + locationHelp,
+			"With --worker it is complete once every worker has exited with code 0.\n" +
+			"With --continuous it copies one namespace and then its writes, so that a restore can choose any time.\n\n" + locationHelp,
 		Example: `  kvgate backup /backups/monday
   kvgate backup s3://backups/kvgate/monday --worker 3/16 --key-file backup.key
+  kvgate backup s3://backups/chat --namespace chat --continuous --retention 720h
   kvgate backup verify /backups/monday`,
 		Args: expectArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			store, err := location.openStore(command, arguments[0])
-			if err != nil {
+			if err := cmp.Or(err, continuous.validate(command, &flags)); err != nil {
 				return err
+			}
+			if continuous.isEnabled {
+				return continuous.runBackup(command, &flags, store, location.worker)
 			}
 			return flags.runStorageTransfer(command, func(ctx context.Context, cluster *backup.Cluster, _ *transport.Pool) error {
 				options := backup.CreateOptions{Namespace: flags.namespace, Resume: resume, Worker: location.worker}
@@ -108,7 +118,8 @@ func newBackupCommand() *cobra.Command {
 	flags.registerSkipAbandonedShards(command)
 	flags.registerNamespaceFilter(command, "copy only this namespace (default all, with the configuration)")
 	command.Flags().BoolVar(&resume, "resume", false, "continue an unfinished backup in LOCATION, if there is one")
-	command.AddCommand(newVerifyCommand(), newCreateKeyCommand())
+	continuous.register(command)
+	command.AddCommand(newVerifyCommand(), newCreateKeyCommand(), newPruneCommand(), newEraseCommand())
 	return command
 }
 
@@ -166,9 +177,12 @@ func newVerifyCommand() *cobra.Command {
 				return err
 			}
 			return flags.runTransfer(command, func(ctx context.Context) error {
-				source, err := backup.Open(ctx, store)
+				source, continuous, err := openAnyBackup(ctx, store)
 				if err != nil {
 					return classifyBackupError(err, "")
+				}
+				if continuous != nil {
+					return flags.verifyContinuous(ctx, command, continuous, location.worker)
 				}
 				defer source.Close()
 				if err := source.Verify(ctx, location.worker, flags.parallelism, &flags.progress); err != nil {

@@ -15,6 +15,7 @@ import (
 func newRestoreCommand() *cobra.Command {
 	var flags transferFlags
 	var location storeFlags
+	var at timeFlag
 	var options backup.RestoreOptions
 	command := &cobra.Command{
 		Use:   "restore LOCATION",
@@ -24,7 +25,8 @@ func newRestoreCommand() *cobra.Command {
 			"Clients see nothing of it until all is loaded. After an interruption, the same command continues.\n" +
 			"With --worker it is complete once every worker has exited with code 0.\n\n" + locationHelp,
 		Example: `  kvgate restore /backups/monday --cluster new-cluster/cluster.json
-  kvgate restore /backups/monday --namespace chat --into-namespace chat-monday`,
+  kvgate restore /backups/monday --namespace chat --into-namespace chat-monday
+  kvgate restore s3://backups/chat --at 2027-01-31T09:30:00Z --into-namespace chat-2`,
 		Args: expectArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			store, err := location.openStore(command, arguments[0])
@@ -34,7 +36,7 @@ func newRestoreCommand() *cobra.Command {
 			options.Namespace = flags.namespace
 			options.Worker = location.worker
 			return flags.runStorageTransfer(command, func(ctx context.Context, cluster *backup.Cluster, pool *transport.Pool) error {
-				source, err := backup.Open(ctx, store)
+				source, err := flags.openRestoreSource(ctx, store, at.Time)
 				if err != nil {
 					return classifyBackupError(err, "Nothing was changed.")
 				}
@@ -54,7 +56,15 @@ func newRestoreCommand() *cobra.Command {
 					outcome = fmt.Sprintf("is loaded in the share of worker %s, and is not restored until the others finish",
 						options.Worker)
 				} else if result.Namespace != "" {
-					outcome = fmt.Sprintf("is restored into namespace %s. It has in all", result.Namespace)
+					outcome = fmt.Sprintf("is restored into namespace %s", result.Namespace)
+				}
+				if !at.IsZero() {
+					return flags.printResult(command.OutOrStdout(),
+						map[string]any{"at": at.UTC(), "complete": result.IsComplete, "into_namespace": result.Namespace},
+						fmt.Sprintf("The state at %s %s.", at.String(), outcome))
+				}
+				if result.IsComplete && result.Namespace != "" {
+					outcome += ". It has in all"
 				}
 				return flags.printSummary(command, store, summaryJSON{*source.Summary(), result.IsComplete, result.Namespace}, outcome)
 			})
@@ -63,6 +73,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.registerStorageTransfer(command)
 	location.register(command)
 	flags.registerNamespaceFilter(command, "restore only this namespace of the backup")
+	command.Flags().Var(&at, "at", "restore the state of a continuous backup at this time, in RFC 3339")
 	command.Flags().StringVar(&options.IntoNamespace, "into-namespace", "",
 		"new `name` of the restored namespace (default its name in the backup)")
 	command.Flags().BoolVar(&options.SkipPrecheck, "skip-precheck", false, "verify each file only when it is loaded, not also before the cluster is changed")

@@ -103,7 +103,7 @@ func (v *view) executeChangeRead(namespaceID uint32, step readStep, budget *resp
 	}
 	limitBytes := min(max(budget.remainingBytes, 1), maxChangeScanBytes)
 	reader := changeReader{shard: call.Shard, state: state, namespaceID: namespaceID, marks: view{db: v.db}, remainingBytes: limitBytes}
-	if query.IsPartition {
+	if reader.isLog = query.Backup != nil; query.IsPartition {
 		reader.partitionKey = call.Operation.PartitionKey
 	}
 	page, err := reader.readPage(positions)
@@ -114,7 +114,7 @@ func (v *view) executeChangeRead(namespaceID uint32, step readStep, budget *resp
 		setResult(call.Result, newExpiredCursorFailure(oldest))
 		return nil
 	}
-	if query.Positions[len(query.Positions)-1].Last > lastHash {
+	if query.Positions[len(query.Positions)-1].Last > lastHash && !reader.isLog {
 		page.Positions = append(page.Positions, wire.ClipPositions(query.Positions, lastHash+1, math.MaxUint64)...)
 		page.IsComplete = false
 	}
@@ -135,12 +135,14 @@ type changeReader struct {
 	namespaceID uint32
 	// partitionKey is nil, or selects one partition.
 	partitionKey []byte
+	// isLog selects every record, for a backup.
+	isLog bool
 	// iterator is nil until a bucket may have a change. marks reads the purge marks.
 	iterator       *pebble.Iterator
 	marks          view
 	hours          []*wire.ChangeHour
 	remainingBytes int
-	// changes is an encoded wire.ChangeList.
+	// changes is an encoded wire.ChangeList or wire.ChangeLog.
 	changes []byte
 	key     []byte
 }
@@ -247,17 +249,30 @@ func (r *changeReader) addChange(hour uint32, hash, version uint64) error {
 	}
 	target := partition{hash: hash, namespaceID: r.namespaceID, key: stored.getPartitionKey()}
 	isVisible := stored.hasMutations && string(target.key) != wire.ImportPartitionKey
-	if !isVisible || r.partitionKey != nil && !bytes.Equal(target.key, r.partitionKey) {
+	if !r.isLog && (!isVisible || r.partitionKey != nil && !bytes.Equal(target.key, r.partitionKey)) {
 		return nil
 	}
-	// A purge cannot visit the changes of its partition, just as it cannot visit the request records. Its marks cover both.
-	if version < r.state.Feeds.PurgeVersion {
-		owner := newResultOwner(target, version)
-		mark, err := r.marks.getRecord(encodePurgeMarkKey(hour, r.namespaceID, &owner, r.state.Shard.HashRange))
-		if err != nil || mark != nil && version < mark.owner.version {
-			return err
-		}
+	purgeVersion, err := r.findPurge(hour, target, version)
+	switch {
+	case err != nil:
+	case r.isLog:
+		r.changes, err = stored.appendToLog(r.changes, target, purgeVersion)
+	case purgeVersion == 0:
+		r.changes = stored.appendToList(r.changes)
 	}
-	r.changes = stored.appendToList(r.changes)
-	return nil
+	return err
+}
+
+// findPurge returns the version of the purge that hides a change, or 0. A purge cannot visit the changes of its partition, just as it
+// cannot visit the request records. Its marks cover both.
+func (r *changeReader) findPurge(hour uint32, target partition, version uint64) (uint64, error) {
+	if version >= r.state.Feeds.PurgeVersion {
+		return 0, nil
+	}
+	owner := newResultOwner(target, version)
+	mark, err := r.marks.getRecord(encodePurgeMarkKey(hour, r.namespaceID, &owner, r.state.Shard.HashRange))
+	if mark == nil || version >= mark.owner.version {
+		return 0, err
+	}
+	return mark.owner.version, err
 }

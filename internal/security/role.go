@@ -71,6 +71,7 @@ var allowedMethods = map[Role]map[Role][]wire.Method{
 			wire.Method_METHOD_OPEN_RANGE,
 			wire.Method_METHOD_READ_RANGE,
 			wire.Method_METHOD_RESTORE,
+			wire.Method_METHOD_READ_CHANGE_LOG,
 		},
 		RoleMonitor: {wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_TELEMETRY},
 	},

@@ -245,6 +245,8 @@ func (e *execution) reply(response *wire.Response) {
 		e.node.metrics.latency.Observe(now.Sub(e.call.ReceivedAt).Seconds())
 		if e.call.Method == wire.Method_METHOD_RESTORE {
 			e.paceRestore(now, response)
+		} else if e.call.Method == wire.Method_METHOD_READ_CHANGE_LOG {
+			e.node.backups.recordRead(e.request)
 		} else {
 			e.node.snapshots.ObserveRequest(now.Sub(e.call.ReceivedAt) - e.pacedFor)
 		}

@@ -436,7 +436,9 @@ type ChangeQuery struct {
 	// Ascending and disjoint. Version 0 stands for the shard's current version.
 	Positions []*ChangePosition `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
 	// Selects the changes of the operation's partition_key. There is one position, with its hash.
-	IsPartition   bool `protobuf:"varint,2,opt,name=is_partition,json=isPartition,proto3" json:"is_partition,omitempty"`
+	IsPartition bool `protobuf:"varint,2,opt,name=is_partition,json=isPartition,proto3" json:"is_partition,omitempty"`
+	// Asks for a ChangeLog, of only those hashes that the shard has. No gateway sets it.
+	Backup        *BackupReport `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,12 +487,89 @@ func (x *ChangeQuery) GetIsPartition() bool {
 	return false
 }
 
+func (x *ChangeQuery) GetBackup() *BackupReport {
+	if x != nil {
+		return x.Backup
+	}
+	return nil
+}
+
+// BackupReport is the state of a worker of a continuous backup.
+type BackupReport struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Namespace    string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	WorkerNumber uint32                 `protobuf:"varint,2,opt,name=worker_number,json=workerNumber,proto3" json:"worker_number,omitempty"`
+	WorkerCount  uint32                 `protobuf:"varint,3,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
+	// The latest time that the worker's files can restore, in Unix milliseconds, or 0.
+	RestorableTimeMs uint64 `protobuf:"varint,4,opt,name=restorable_time_ms,json=restorableTimeMs,proto3" json:"restorable_time_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *BackupReport) Reset() {
+	*x = BackupReport{}
+	mi := &file_internal_wire_changes_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupReport) ProtoMessage() {}
+
+func (x *BackupReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_changes_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupReport.ProtoReflect.Descriptor instead.
+func (*BackupReport) Descriptor() ([]byte, []int) {
+	return file_internal_wire_changes_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BackupReport) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *BackupReport) GetWorkerNumber() uint32 {
+	if x != nil {
+		return x.WorkerNumber
+	}
+	return 0
+}
+
+func (x *BackupReport) GetWorkerCount() uint32 {
+	if x != nil {
+		return x.WorkerCount
+	}
+	return 0
+}
+
+func (x *BackupReport) GetRestorableTimeMs() uint64 {
+	if x != nil {
+		return x.RestorableTimeMs
+	}
+	return 0
+}
+
 // ShardChanges is the value of that operation's result.
 type ShardChanges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// An encoded ChangeList.
+	// An encoded ChangeList, or for a backup a ChangeLog.
 	Changes []byte `protobuf:"bytes,1,opt,name=changes,proto3" json:"changes,omitempty"`
-	// They cover the same hashes as those of the query.
+	// They cover the same hashes as those of the query, or for a backup a prefix of them.
 	Positions []*ChangePosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
 	// The positions include every write that was acknowledged before the read.
 	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
@@ -502,7 +581,7 @@ type ShardChanges struct {
 
 func (x *ShardChanges) Reset() {
 	*x = ShardChanges{}
-	mi := &file_internal_wire_changes_proto_msgTypes[6]
+	mi := &file_internal_wire_changes_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +593,7 @@ func (x *ShardChanges) String() string {
 func (*ShardChanges) ProtoMessage() {}
 
 func (x *ShardChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_changes_proto_msgTypes[6]
+	mi := &file_internal_wire_changes_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +606,7 @@ func (x *ShardChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChanges.ProtoReflect.Descriptor instead.
 func (*ShardChanges) Descriptor() ([]byte, []int) {
-	return file_internal_wire_changes_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_changes_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardChanges) GetChanges() []byte {
@@ -577,7 +656,7 @@ type EncodedChangeCursor struct {
 
 func (x *EncodedChangeCursor) Reset() {
 	*x = EncodedChangeCursor{}
-	mi := &file_internal_wire_changes_proto_msgTypes[7]
+	mi := &file_internal_wire_changes_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +668,7 @@ func (x *EncodedChangeCursor) String() string {
 func (*EncodedChangeCursor) ProtoMessage() {}
 
 func (x *EncodedChangeCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_changes_proto_msgTypes[7]
+	mi := &file_internal_wire_changes_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +681,7 @@ func (x *EncodedChangeCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EncodedChangeCursor.ProtoReflect.Descriptor instead.
 func (*EncodedChangeCursor) Descriptor() ([]byte, []int) {
-	return file_internal_wire_changes_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_changes_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EncodedChangeCursor) GetClusterId() uint64 {
@@ -670,7 +749,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_internal_wire_changes_proto_msgTypes[8]
+	mi := &file_internal_wire_changes_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +761,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_changes_proto_msgTypes[8]
+	mi := &file_internal_wire_changes_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +774,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_changes_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_changes_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadChangesRequest) GetHeader() *Request {
@@ -745,7 +824,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_internal_wire_changes_proto_msgTypes[9]
+	mi := &file_internal_wire_changes_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +836,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_changes_proto_msgTypes[9]
+	mi := &file_internal_wire_changes_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +849,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_changes_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_changes_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadChangesResponse) GetFailure() *Result {
@@ -828,7 +907,7 @@ type WaitForChangeRequest struct {
 
 func (x *WaitForChangeRequest) Reset() {
 	*x = WaitForChangeRequest{}
-	mi := &file_internal_wire_changes_proto_msgTypes[10]
+	mi := &file_internal_wire_changes_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +919,7 @@ func (x *WaitForChangeRequest) String() string {
 func (*WaitForChangeRequest) ProtoMessage() {}
 
 func (x *WaitForChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_changes_proto_msgTypes[10]
+	mi := &file_internal_wire_changes_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +932,7 @@ func (x *WaitForChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForChangeRequest.ProtoReflect.Descriptor instead.
 func (*WaitForChangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_changes_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_changes_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WaitForChangeRequest) GetHash() uint64 {
@@ -913,10 +992,16 @@ const file_internal_wire_changes_proto_rawDesc = "" +
 	"\x0eChangePosition\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"i\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x9a\x01\n" +
 	"\vChangeQuery\x127\n" +
 	"\tpositions\x18\x01 \x03(\v2\x19.kvgate.v1.ChangePositionR\tpositions\x12!\n" +
-	"\fis_partition\x18\x02 \x01(\bR\visPartition\"\x9b\x01\n" +
+	"\fis_partition\x18\x02 \x01(\bR\visPartition\x12/\n" +
+	"\x06backup\x18\x03 \x01(\v2\x17.kvgate.v1.BackupReportR\x06backup\"\xa2\x01\n" +
+	"\fBackupReport\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12#\n" +
+	"\rworker_number\x18\x02 \x01(\rR\fworkerNumber\x12!\n" +
+	"\fworker_count\x18\x03 \x01(\rR\vworkerCount\x12,\n" +
+	"\x12restorable_time_ms\x18\x04 \x01(\x04R\x10restorableTimeMs\"\x9b\x01\n" +
 	"\fShardChanges\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x127\n" +
 	"\tpositions\x18\x02 \x03(\v2\x19.kvgate.v1.ChangePositionR\tpositions\x12\x1f\n" +
@@ -973,7 +1058,7 @@ func file_internal_wire_changes_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_changes_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_changes_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_changes_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_changes_proto_goTypes = []any{
 	(MutationType)(0),            // 0: kvgate.v1.MutationType
 	(*Change)(nil),               // 1: kvgate.v1.Change
@@ -982,32 +1067,34 @@ var file_internal_wire_changes_proto_goTypes = []any{
 	(*ChangeList)(nil),           // 4: kvgate.v1.ChangeList
 	(*ChangePosition)(nil),       // 5: kvgate.v1.ChangePosition
 	(*ChangeQuery)(nil),          // 6: kvgate.v1.ChangeQuery
-	(*ShardChanges)(nil),         // 7: kvgate.v1.ShardChanges
-	(*EncodedChangeCursor)(nil),  // 8: kvgate.v1.EncodedChangeCursor
-	(*ReadChangesRequest)(nil),   // 9: kvgate.v1.ReadChangesRequest
-	(*ReadChangesResponse)(nil),  // 10: kvgate.v1.ReadChangesResponse
-	(*WaitForChangeRequest)(nil), // 11: kvgate.v1.WaitForChangeRequest
-	(*BackupRecord)(nil),         // 12: kvgate.v1.BackupRecord
-	(*Request)(nil),              // 13: kvgate.v1.Request
-	(*Result)(nil),               // 14: kvgate.v1.Result
-	(*Load)(nil),                 // 15: kvgate.v1.Load
+	(*BackupReport)(nil),         // 7: kvgate.v1.BackupReport
+	(*ShardChanges)(nil),         // 8: kvgate.v1.ShardChanges
+	(*EncodedChangeCursor)(nil),  // 9: kvgate.v1.EncodedChangeCursor
+	(*ReadChangesRequest)(nil),   // 10: kvgate.v1.ReadChangesRequest
+	(*ReadChangesResponse)(nil),  // 11: kvgate.v1.ReadChangesResponse
+	(*WaitForChangeRequest)(nil), // 12: kvgate.v1.WaitForChangeRequest
+	(*BackupRecord)(nil),         // 13: kvgate.v1.BackupRecord
+	(*Request)(nil),              // 14: kvgate.v1.Request
+	(*Result)(nil),               // 15: kvgate.v1.Result
+	(*Load)(nil),                 // 16: kvgate.v1.Load
 }
 var file_internal_wire_changes_proto_depIdxs = []int32{
 	2,  // 0: kvgate.v1.Change.mutations:type_name -> kvgate.v1.Mutation
 	0,  // 1: kvgate.v1.Mutation.type:type_name -> kvgate.v1.MutationType
 	2,  // 2: kvgate.v1.ChangeDetails.list_mutations:type_name -> kvgate.v1.Mutation
-	12, // 3: kvgate.v1.ChangeDetails.records:type_name -> kvgate.v1.BackupRecord
+	13, // 3: kvgate.v1.ChangeDetails.records:type_name -> kvgate.v1.BackupRecord
 	1,  // 4: kvgate.v1.ChangeList.changes:type_name -> kvgate.v1.Change
 	5,  // 5: kvgate.v1.ChangeQuery.positions:type_name -> kvgate.v1.ChangePosition
-	5,  // 6: kvgate.v1.ShardChanges.positions:type_name -> kvgate.v1.ChangePosition
-	13, // 7: kvgate.v1.ReadChangesRequest.header:type_name -> kvgate.v1.Request
-	14, // 8: kvgate.v1.ReadChangesResponse.failure:type_name -> kvgate.v1.Result
-	15, // 9: kvgate.v1.ReadChangesResponse.load:type_name -> kvgate.v1.Load
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 6: kvgate.v1.ChangeQuery.backup:type_name -> kvgate.v1.BackupReport
+	5,  // 7: kvgate.v1.ShardChanges.positions:type_name -> kvgate.v1.ChangePosition
+	14, // 8: kvgate.v1.ReadChangesRequest.header:type_name -> kvgate.v1.Request
+	15, // 9: kvgate.v1.ReadChangesResponse.failure:type_name -> kvgate.v1.Result
+	16, // 10: kvgate.v1.ReadChangesResponse.load:type_name -> kvgate.v1.Load
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_changes_proto_init() }
@@ -1023,7 +1110,7 @@ func file_internal_wire_changes_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_changes_proto_rawDesc), len(file_internal_wire_changes_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

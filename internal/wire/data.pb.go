@@ -78,6 +78,8 @@ const (
 	Method_METHOD_READ_CHANGES Method = 400
 	// WaitForChangeRequest, AdminResponse. A long poll, from gateways to storage nodes.
 	Method_METHOD_WAIT_FOR_CHANGE Method = 401
+	// METHOD_EXECUTE for the OPERATION_TYPE_READ_CHANGES of a continuous backup.
+	Method_METHOD_READ_CHANGE_LOG Method = 402
 )
 
 // Enum value maps for Method.
@@ -109,6 +111,7 @@ var (
 		96:  "METHOD_TELEMETRY",
 		400: "METHOD_READ_CHANGES",
 		401: "METHOD_WAIT_FOR_CHANGE",
+		402: "METHOD_READ_CHANGE_LOG",
 	}
 	Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":         0,
@@ -137,6 +140,7 @@ var (
 		"METHOD_TELEMETRY":           96,
 		"METHOD_READ_CHANGES":        400,
 		"METHOD_WAIT_FOR_CHANGE":     401,
+		"METHOD_READ_CHANGE_LOG":     402,
 	}
 )
 
@@ -2551,7 +2555,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"is_partial\x18\x04 \x01(\bR\tisPartial\x12%\n" +
 	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable\x12\x14\n" +
 	"\x05zones\x182 \x03(\tR\x05zones\x12!\n" +
-	"\fzone_indexes\x183 \x03(\rR\vzoneIndexes*\xff\x04\n" +
+	"\fzone_indexes\x183 \x03(\rR\vzoneIndexes*\x9c\x05\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eMETHOD_EXECUTE\x10\x01\x12\x10\n" +
@@ -2578,7 +2582,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x0eMETHOD_RESTORE\x10B\x12\x14\n" +
 	"\x10METHOD_TELEMETRY\x10`\x12\x18\n" +
 	"\x13METHOD_READ_CHANGES\x10\x90\x03\x12\x1b\n" +
-	"\x16METHOD_WAIT_FOR_CHANGE\x10\x91\x03*\xc1\x04\n" +
+	"\x16METHOD_WAIT_FOR_CHANGE\x10\x91\x03\x12\x1b\n" +
+	"\x16METHOD_READ_CHANGE_LOG\x10\x92\x03*\xc1\x04\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x01\x12\x19\n" +

@@ -25,6 +25,7 @@ type workload struct {
 		// JobTemplate is that of a CronJob, and Completions that of a Job.
 		JobTemplate *workload `yaml:"jobTemplate"`
 		Completions int
+		Replicas    int
 		Template    struct {
 			Metadata struct{ Labels map[string]string }
 			Spec     struct {
@@ -252,6 +253,18 @@ func TestKubernetesManifestsFormAClusterAndGateRestarts(t *testing.T) {
 	}
 	k.requireIncrement(sidecar.address, int64(len(storagePods)+1))
 	k.runBackupJob()
+	k.runContinuousBackup()
+}
+
+// runContinuousBackup needs the key of runBackupJob.
+func (k *kubernetes) runContinuousBackup() {
+	workers, location := k.renderWorkloads("continuous-backup")[0], k.TempDir()
+	for index := range workers.Spec.Replicas {
+		workers.Spec.Template.Metadata.Labels["apps.kubernetes.io/pod-index"] = fmt.Sprint(index)
+		worker := k.createPod(workers)
+		defer k.startProcess(worker.getExecLine(slices.Concat(worker.Args[:1], []string{location}, worker.Args[2:])...))()
+	}
+	k.waitForContinuousBackup(location, filepath.Join(k.directoryBySecret["kvgate-backup-key"], "key"))
 }
 
 // runBackupJob runs the pods of one Job of the CronJob, with a directory in place of the bucket.

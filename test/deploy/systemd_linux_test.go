@@ -60,14 +60,26 @@ func (s *site) runBackupUnits(address string) {
 	s.linkPath(s.secrets+"/admin", filepath.Join(root, "etc/kvgate/admin"))
 	s.linkPath(filepath.Dir(keyPath), filepath.Join(root, "etc/kvgate/backup"))
 	variables := regexp.MustCompile(`(?m)^\w+=.*$`).FindAllString(s.readFile(systemdDirectory, "backup.env"), -1)
-	execStart := execStartPattern.FindStringSubmatch(s.readFile(systemdDirectory, "kvgate-backup@.service"))[1]
-	shell, script, _ := strings.Cut(newPathReplacer(root).Replace(execStart), " -c ")
-	for _, instance := range []string{"1", "2"} {
+	getExecLine := func(unit, instance, location string) []string {
+		execStart := execStartPattern.FindStringSubmatch(s.readFile(systemdDirectory, unit+"@.service"))[1]
+		shell, script, _ := strings.Cut(newPathReplacer(root).Replace(execStart), " -c ")
 		expanded := strings.NewReplacer("$$", "$", "%%", "%", "%i", instance, "'", "").Replace(script)
 		overrides := []string{"KVGATE_ADDRESS=" + address, "BACKUP_LOCATION=" + location}
-		s.runCommand(slices.Concat([]string{"env"}, variables, overrides, []string{shell, "-c", expanded})...)
+		return slices.Concat([]string{"env"}, variables, overrides, []string{shell, "-c", expanded})
+	}
+	continuousLocation := filepath.Join(s.TempDir(), "kvgate")
+	for _, instance := range []string{"1", "2"} {
+		s.runCommand(getExecLine("kvgate-backup", instance, location)...)
+		defer s.startProcess(getExecLine("kvgate-continuous-backup", instance, continuousLocation))()
 	}
 	s.requireOneBackup(location, keyPath)
+	s.waitForContinuousBackup(continuousLocation+"-default", keyPath)
+}
+
+func (s *site) waitForContinuousBackup(location, keyPath string) {
+	s.waitUntil("every worker of the continuous backup has a base", func() error {
+		return s.newCommand([]string{binaryPath, "backup", "verify", location, "--key-file", keyPath}).Run()
+	})
 }
 
 // createBackupKey returns a directory with the file key.
@@ -102,7 +114,7 @@ func TestSystemdAcceptsTheUnitsAsHardened(t *testing.T) {
 	}
 	s, directory := newSite(t), t.TempDir()
 	s.requireNoError(os.CopyFS(directory, os.DirFS(systemdDirectory)))
-	for _, role := range []string{"storage", "gateway", "sidecar", "backup@"} {
+	for _, role := range []string{"storage", "gateway", "sidecar", "backup@", "continuous-backup@"} {
 		path := filepath.Join(directory, "kvgate-"+role+".service")
 		s.requireNoError(os.WriteFile(path, []byte(strings.ReplaceAll(s.readFile(path), installedPath, binaryPath)), 0o644))
 		// An unknown key is only a warning, which names the file.

@@ -180,7 +180,7 @@ func checkBinaryPorts(t *testing.T, c *secureCluster, callers map[string]credent
 		c.storage.Address: {
 			"storage": control + "EXECUTE CLUSTER_STATUS JOIN HEARTBEAT PEER_BATCH CONFIRM_TERMS SNAPSHOT PUSH_CLUSTER_DELTA RELAY",
 			"gateway": "EXECUTE CLUSTER_STATUS WATCH_GATEWAYS WATCH_CLUSTER_STATE WATCH_LEADERSHIP PROBE_STORAGE WAIT_FOR_CHANGE",
-			"admin":   control + observe + "BOOTSTRAP CLUSTER_ADMIN OPEN_RANGE READ_RANGE RESTORE",
+			"admin":   control + observe + "BOOTSTRAP CLUSTER_ADMIN OPEN_RANGE READ_RANGE RESTORE READ_CHANGE_LOG",
 			"monitor": observe,
 		},
 	} {

@@ -29,6 +29,18 @@ var (
 		{"export_cursor_one_version_late", feedPromises, []substitution{{
 			"internal/backup/feed.go", "Version: source.State.LastVersion}", "Version: source.State.LastVersion + 1}",
 		}}},
+		{"restore_changes_after_the_time", feedPromises, []substitution{{
+			"internal/backup/point_in_time.go", "isIncluded := change.CommitTimeMs <= p.timeMs", "isIncluded := true",
+		}}},
+		{"restore_without_the_last_index", feedPromises, []substitution{{
+			"internal/backup/point_in_time.go", "plan.base.Sequence+1, plan.last.Sequence,", "plan.base.Sequence+1, plan.last.Sequence-1,",
+		}}},
+		{"restore_from_a_later_base", feedPromises, []substitution{{
+			"internal/backup/point_in_time.go", "if base.TimeMs > timeMs {", "if false {",
+		}}},
+		{"restore_ignores_prefix_deletions", feedPromises, []substitution{{
+			"internal/backup/partition_effects.go", "if length <= len(row.SortKey) &&", "if length < 0 &&",
+		}}},
 	}
 )
 
@@ -55,6 +67,21 @@ func TestDirectedTestsDetectMutationsOfTheFeed(t *testing.T) {
 		}}},
 		{"wait_at_former_leader", simulation, "TestViewerIsWokenAtOnceAfterFailoverAndSplit", []substitution{{
 			"internal/gateway/gateway.go", "g.changeWaiters.announceRoutes()", "",
+		}}},
+		{"restore_purged_rows_of_base", simulation, "TestPurgeAndEraseRemoveAPartitionFromEveryRestore", []substitution{{
+			"internal/backup/point_in_time.go", "row.PartitionKey, listed.LastVersion)", "row.PartitionKey, 1<<64-1)",
+		}}},
+		{"restore_purged_results", simulation, "TestPurgeAndEraseRemoveAPartitionFromEveryRestore", []substitution{{
+			"internal/backup/erasure.go", "keyed.PartitionTag = nil", "",
+		}}},
+		{"restore_lapsed_hash_fields", simulation, "TestRestoreAtEqualsRowsListsAndHashesOfThatTime", []substitution{{
+			"internal/backup/partition_effects.go", " || first.number <= hash.lapseNumber", "",
+		}}},
+		{"restore_across_a_gap", simulation, "TestContinuousBackupRefusesTheTimesOfAGapAndTakesANewBase", []substitution{{
+			"internal/backup/stream.go", " || index.HistoryStart != base.HistoryStart", "",
+		}}},
+		{"restore_without_logged_records", simulation, "TestRestoreAtHasExactlyTheRequestRecordsOfThatTime", []substitution{{
+			"internal/backup/partition_effects.go", "entries.Records = append(entries.Records, record)", "",
 		}}},
 	} {
 		t.Run(planted.name, func(t *testing.T) {

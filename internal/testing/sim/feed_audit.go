@@ -34,6 +34,7 @@ type FeedAudit struct {
 	mutex sync.Mutex
 	// acknowledged has the highest acknowledged value of each counter, by partition.
 	acknowledged map[string]int64
+	writes       []counterWrite
 	consumers    []*feedConsumer
 	violations   []error
 }
@@ -72,7 +73,7 @@ func (a *FeedAudit) Run(ctx context.Context) {
 	}
 	random := rand.New(rand.NewPCG(a.cluster.options.Seed, 400))
 	for exportCount := 0; exportCount < maxFeedExportCount && ctx.Err() == nil; {
-		rows, cursor, err := a.exportRows(ctx)
+		rows, cursor, err := a.exportRows(ctx, a.cluster.getClientNamespace())
 		if err == nil {
 			exportCount++
 			for _, consumer := range a.addConsumers(rows, cursor, getCounterPartition(random.IntN(feedCounterCount))) {
@@ -107,10 +108,12 @@ func (a *FeedAudit) runWriter(ctx context.Context, index int) {
 			// It fails if the row exists, and the increment must then leave no change.
 			batch.Put(sortKey, nil, client.IfAbsent())
 		}
+		startedAt := time.Now()
 		if results, err := a.kv.Atomic(ctx, partition, &batch); err == nil {
 			value, _ := results[0].ParseInt()
 			a.mutex.Lock()
 			a.acknowledged[partition] = value
+			a.writes = append(a.writes, counterWrite{partition, value, startedAt, time.Now()})
 			a.mutex.Unlock()
 		}
 	}
@@ -141,7 +144,8 @@ func (c *rowCollector) Commit() error {
 
 func (*rowCollector) Close() {}
 
-func (a *FeedAudit) exportRows(ctx context.Context) (feedRows, *wire.ChangeCursor, error) {
+// exportRows returns a cursor only for the clients' namespace.
+func (a *FeedAudit) exportRows(ctx context.Context, name string) (feedRows, *wire.ChangeCursor, error) {
 	admin, err := backup.Connect(ctx, a.cluster.Pool, a.cluster.StorageAddresses(), backup.Options{})
 	if err != nil {
 		return nil, nil, err
@@ -151,8 +155,11 @@ func (a *FeedAudit) exportRows(ctx context.Context) (feedRows, *wire.ChangeCurso
 		return nil, nil, err
 	}
 	rows, mutex := feedRows{}, &sync.Mutex{}
-	cursor, err := admin.VisitRowsWithCursor(ctx, config.FindNamespace(a.cluster.getClientNamespace()), &backup.Progress{},
-		func() backup.RowSink { return &rowCollector{mutex: mutex, rows: rows} })
+	newSink := func() backup.RowSink { return &rowCollector{mutex: mutex, rows: rows} }
+	if name != a.cluster.getClientNamespace() {
+		return rows, nil, admin.VisitRows(ctx, map[uint32]string{config.FindNamespace(name).Id: name}, &backup.Progress{}, newSink)
+	}
+	cursor, err := admin.VisitRowsWithCursor(ctx, config.FindNamespace(name), &backup.Progress{}, newSink)
 	return rows, cursor, err
 }
 
@@ -220,7 +227,7 @@ func (a *FeedAudit) readPage(ctx context.Context, consumer *feedConsumer, wait t
 
 // Verify must follow the last write to the namespace. It returns the number of checked changes, and any violation.
 func (a *FeedAudit) Verify(ctx context.Context) (changeCount int, err error) {
-	rows, _, err := a.exportRows(ctx)
+	rows, _, err := a.exportRows(ctx, a.cluster.getClientNamespace())
 	if err != nil {
 		return 0, fmt.Errorf("export the final rows: %w", err)
 	}
@@ -230,7 +237,7 @@ func (a *FeedAudit) Verify(ctx context.Context) (changeCount int, err error) {
 				return 0, fmt.Errorf("read the last changes: %w", ctx.Err())
 			}
 		}
-		if changeCount += consumer.changeCount; !consumer.hasEnded {
+		if changeCount += len(consumer.changes); !consumer.hasEnded {
 			if err := consumer.compareRows(rows); err != nil {
 				a.addViolation(err)
 			}

@@ -25,7 +25,7 @@ type feedConsumer struct {
 	rows      feedRows
 	// lastVersions has the highest version that each partition has had.
 	lastVersions map[string]uint64
-	changeCount  int
+	changes      []client.Change
 	hasEnded     bool
 }
 
@@ -50,7 +50,7 @@ func (c *feedConsumer) applyPage(page client.ChangePage, acknowledged map[string
 			return fmt.Errorf("change=%.300v is repeated or out of order, expected a version above %d", change, lastVersion)
 		}
 		c.lastVersions[change.Partition] = change.Version
-		c.changeCount++
+		c.changes = append(c.changes, change)
 		for _, mutation := range change.Mutations {
 			if err := c.applyMutation(change.Partition, mutation); err != nil {
 				return err

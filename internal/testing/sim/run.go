@@ -59,7 +59,7 @@ func RunSeed(t *testing.T, seed uint64, outputDirectory string) SeedResult {
 // A Variant changes the namespace of a seed's history.
 type Variant struct {
 	HasShardKey bool
-	// HasFeed adds a FeedAudit.
+	// HasFeed adds a FeedAudit and a BackupAudit.
 	HasFeed bool
 }
 
@@ -117,11 +117,15 @@ func runSchedule(t *testing.T, drawn *schedule, recorder *history.Recorder) Seed
 	defer faults.repairs.Wait()
 	defer stopClients()
 	var feedAudit *FeedAudit
+	var backupAudit *BackupAudit
 	if drawn.hasFeed {
 		feedAudit = cluster.NewFeedAudit()
 		// Only full disks and a clock that passes the retention delete changes.
 		feedAudit.AllowsCursorErrors = drawn.hasFault(diskFillKind.name) || drawn.hasFault("clock_step")
+		backupAudit = feedAudit.NewBackupAudit()
+		backupAudit.HasWrongClocks = drawn.hasFault("clock_step")
 		clients.Go(func() { feedAudit.Run(ctx) })
+		clients.Go(func() { backupAudit.Run(ctx) })
 	}
 	for index := range drawn.clientCount {
 		faults.clientHosts = append(faults.clientHosts, fmt.Sprintf("c%d", index))
@@ -165,6 +169,9 @@ func runSchedule(t *testing.T, drawn *schedule, recorder *history.Recorder) Seed
 			t.Errorf("verify the feed: %v", err)
 		}
 		result.Counts["cursor_errors"] = feedAudit.CountEndedConsumers()
+		if result.Counts["audited_restores"], err = backupAudit.Verify(t.Context()); err != nil {
+			t.Errorf("verify the continuous backup: %v", err)
+		}
 	}
 	faults.checkResumption(drawn)
 	cluster.CompareChecksums()

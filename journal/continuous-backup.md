@@ -1,0 +1,42 @@
+# Continuous backup
+
+[docs/continuous-backup.md](../docs/continuous-backup.md) describes the feature and its files.
+
+## Problem
+
+With daily backups, a bad deploy could be undone only by losing up to a day of other writes. The [change feed](change-feed.md) already has each write with its request record and commit time.
+
+## Where the log is applied
+
+| Option | Outcome |
+| --- | --- |
+| Replay the log in the target's state machine | Rejected for a restore. The order of steps then matters, so each hash range needs a replicated position to survive retries, stale workers, splits and `trust-survivors`. A replica also deletes an expired row by its own time, before the logged renewal arrives. A standby cluster would need this |
+| Merge the log into the base in the `restore` process | Chosen. The result is a set of rows and records, as in an ordinary backup, so the steps stay idempotent and unordered, and the state machine has no new rule. A row that was overwritten a million times is loaded once |
+
+The merge keeps the last effect on each row in a temporary Pebble store, because a week's log can exceed the memory. Prefix deletions and hash expiries are stored as events and
+applied when a row is emitted. Applying them at once would cost a pass over a hash for each `EXPIRE` of a sliding session.
+
+## The log
+
+- **One stream per worker.** The first design had 256 fixed ranges, which allows any worker count. At one index per 10 s that is 2.2 million objects a day for the smallest user, so the count is fixed per location instead.
+- **Numbered indexes, created conditionally.** Two processes with one worker number then make one chain, since the loser adopts the winner's cursor. A restore finds its last index by binary search, and
+  later files cannot change its result, which a repeated or parallel restore depends on.
+- **Rounds.** An index raises the resolved time only after every hash of the stream has been read to its end, so a restore never stops inside a write of several changes. An unavailable
+  shard stalls the whole stream, which loses nothing, because a restore needs every hash.
+- **The lag's metric** is exported by the storage nodes, from a report in each read. A port on the worker would have needed its own TLS, discovery and an alert on its absence.
+
+## Purge
+
+The feed hides a partition's changes once it is purged, so a log that lags by 10 s can lack them. A restore to a time before the purge would then return an older state without an error.
+Copying the hidden changes would break the promise that no new backup has purged data. So a purge erases the partition from every restore. A hidden change reaches the log without its key
+and mutations, with redacted request records and with the purge's version, and the worker writes that erasure before the index.
+
+## Clocks
+
+A commit time is the second-highest clock of a shard's voters, and with two clocks that disagree it is the earlier one. The write then happened between that and `later_clock_ms`. If the later clock
+is the wrong one, that interval can be a year, so the worker's clock at the copy ends it. A restore refuses a time inside the interval. The resolved time is also at most the worker's clock,
+so clocks that are ahead cannot end the log early.
+
+## Checks
+
+With `FEED=true`, each seed of the simulation runs two workers and a duplicate, kills them at random, and compares three restores at random times with the history and with the times of its acknowledgements.
