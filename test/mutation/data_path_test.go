@@ -50,7 +50,7 @@ var dataPathMutations = []dataPathMutation{
 	}}},
 	{"install_snapshot_without_drain", kvPackage, "TestBufferedWriteDoesNotOverwriteInstalledSnapshot", "stale row", []substitution{
 		{"internal/kv/receiver.go", "r.store.engine.DrainBuffers()", "error(nil)"},
-		{"internal/kv/receiver.go", "r.store.engine.CommitDurably(r.prepareReplacement)", "error(nil)"},
+		{"internal/kv/receiver.go", "r.prepareReplacement(replaced)", "error(nil)"},
 	}},
 	{"delete_expired_rows_without_drain", kvPackage, "TestExpiredRowIsDeletedOnlyAfterTheStateThatExpiresIt", "early deletion", []substitution{{
 		"internal/kv/expiry.go", "sh.buffer.Drain()", "error(nil)",
@@ -77,7 +77,7 @@ var dataPathMutations = []dataPathMutation{
 		gatewaySnapshotPath, " && page.GetDetail().GetResumeAfter() == nil", "",
 	}}},
 	{"share_snapshot_between_namespaces", simPackage, "TestGatewaySnapshotServesOnlyItsNamespace", "wrong row", []substitution{{
-		gatewaySnapshotPath, "partition.id.namespaceID != e.namespaceID", "false",
+		gatewaySnapshotPath, "partition.id.namespaceID != e.namespace.Id", "false",
 	}}},
 
 	{"export_partition_from_two_snapshots", simPackage, exportLossTest, "outdated row", []substitution{{
