@@ -103,7 +103,8 @@ func (c *continuation) claimLocation(ctx context.Context, cluster *Cluster, stor
 		return nil, fmt.Errorf("namespace=%.128q: %w", c.Namespace, ErrNamespaceNotFound)
 	}
 	proposed := &continuousHeader{
-		Identity:    Identity{BackupID: Hex(max(rand.Uint64(), 1)), ClusterID: Hex(cluster.ID()), StartedAt: time.Now().UTC(), Namespace: c.Namespace},
+		Identity: Identity{BackupID: Hex(max(rand.Uint64(), 1)), ClusterID: Hex(cluster.ID()), StartedAt: time.Now().UTC(),
+			Namespace: c.Namespace},
 		NamespaceID: namespace.Id, ShardKey: namespace.ShardKey, WorkerCount: max(c.Worker.Count, 1), versioned: versioned{formatVersion},
 	}
 	existingName, err := findAnyObject(ctx, store)
@@ -121,7 +122,8 @@ func (c *continuation) claimLocation(ctx context.Context, cluster *Cluster, stor
 		return nil, err
 	case location.header.ClusterID != proposed.ClusterID || location.header.NamespaceID != namespace.Id:
 		return nil, fmt.Errorf("%w: %s is a backup of namespace=%q with namespace_id=%d in cluster_id=%s, which is another one; "+
-			"choose another location", ErrConflict, path, location.header.Namespace, location.header.NamespaceID, location.header.ClusterID)
+			"choose another location", ErrConflict, path, location.header.Namespace, location.header.NamespaceID,
+			location.header.ClusterID)
 	case location.header.WorkerCount != proposed.WorkerCount:
 		return nil, fmt.Errorf("%w: %s has worker_count=%d, not %d; another count needs another location", ErrConflict, path,
 			location.header.WorkerCount, proposed.WorkerCount)
@@ -249,12 +251,14 @@ func (c *continuation) writeBaseIfDue(ctx context.Context, onFinish func()) erro
 		latest.HistoryStart == tail.HistoryStart && time.Since(convertTime(latest.TimeMs)) < c.BaseInterval) {
 		return nil
 	}
-	base := &baseManifest{BackupID: w.backupID, Sequence: tail.Sequence, HistoryStart: tail.HistoryStart, versioned: versioned{formatVersion}}
+	base := &baseManifest{BackupID: w.backupID, Sequence: tail.Sequence, HistoryStart: tail.HistoryStart,
+		versioned: versioned{formatVersion}}
 	for object, err := range w.store.List(ctx, baseDirectory) {
 		if err != nil {
 			return err
 		}
-		if started := parseSequence(baseDirectory, object.Name); started >= tail.HistoryStart && (latest == nil || started > latest.Sequence) {
+		if started := parseSequence(baseDirectory, object.Name); started >= tail.HistoryStart &&
+			(latest == nil || started > latest.Sequence) {
 			base.Sequence = min(base.Sequence, started)
 		}
 	}
@@ -262,14 +266,16 @@ func (c *continuation) writeBaseIfDue(ctx context.Context, onFinish func()) erro
 		return err
 	}
 	c.base.Store(base)
-	c.Report(fmt.Sprintf("Worker %s has finished a base, which restores the times from %s on.", w.worker, FormatTime(convertTime(base.TimeMs))))
+	c.Report(fmt.Sprintf("Worker %s has finished a base, which restores the times from %s on.", w.worker,
+		FormatTime(convertTime(base.TimeMs))))
 	onFinish()
 	return nil
 }
 
 func (c *continuation) writeBase(ctx context.Context, base *baseManifest) error {
 	w := &c.writer
-	parts := newCreation(w.cluster, w.openBase(base.Sequence), CreateOptions{Namespace: c.Namespace, Worker: w.worker}, w.encoder, c.progress)
+	parts := newCreation(w.cluster, w.openBase(base.Sequence), CreateOptions{Namespace: c.Namespace, Worker: w.worker}, w.encoder,
+		c.progress)
 	defer c.progress.StartPhase("")
 	parts.header.BackupID = w.backupID
 	parts.namespaces = &namespaceFilter{Included: wire.NewNamespaceSet(w.header.NamespaceID)}

@@ -50,7 +50,8 @@ func openEffectStore(namespaceID uint32) (*effectStore, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create a directory for the changes in TMPDIR: %w", err)
 	}
-	options := &pebble.Options{FS: vfs.Default, DisableWAL: true, MemTableSize: effectMemoryTableBytes, Logger: silentLogger{pebble.DefaultLogger}}
+	options := &pebble.Options{FS: vfs.Default, DisableWAL: true, MemTableSize: effectMemoryTableBytes,
+		Logger: silentLogger{pebble.DefaultLogger}}
 	db, err := pebble.Open(directory, options)
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(directory))

@@ -51,7 +51,8 @@ func (w *logWriter) loadTail(ctx context.Context) error {
 
 // copyChanges adds the writes that were acknowledged before the call to the log. With startsHistory it skips them instead.
 func (w *logWriter) copyChanges(ctx context.Context, report *wire.BackupReport, startsHistory bool) (err error) {
-	round, hashRange := &logRound{logWriter: w, report: report, historyStart: w.tail.HistoryStart, erasures: erasureSet{}}, w.worker.getHashRange()
+	round := &logRound{logWriter: w, report: report, historyStart: w.tail.HistoryStart, erasures: erasureSet{}}
+	hashRange := w.worker.getHashRange()
 	if startsHistory || w.tail.Sequence == 0 {
 		round.historyStart = w.tail.Sequence + 1
 		round.positions = wire.AppendPosition(nil, hashRange.First, hashRange.Last, 0)

@@ -53,7 +53,9 @@ func (c *Continuous) OpenAt(ctx context.Context, at time.Time, parallelism int) 
 	identity := fmt.Append(nil, c.header.BackupID, p.timeMs)
 	combined := manifest{Summary: Summary{Identity: c.header.Identity, FinishedAt: convertTime(p.timeMs)}}
 	combined.StartedAt = combined.FinishedAt
-	combined.Config = slices.MaxFunc(p.streams, func(a, b *streamPlan) int { return cmp.Compare(a.base.TimeMs, b.base.TimeMs) }).base.Config
+	combined.Config = slices.MaxFunc(p.streams, func(a, b *streamPlan) int {
+		return cmp.Compare(a.base.TimeMs, b.base.TimeMs)
+	}).base.Config
 	for _, plan := range p.streams {
 		identity = fmt.Append(identity, " ", plan.base.Sequence, plan.last.Sequence)
 		combined.Parts = append(combined.Parts, plan.base.Parts...)
@@ -94,7 +96,8 @@ func (p *pointInTime) planStreams(ctx context.Context, parallelism int) error {
 		}
 		at := convertTime(p.timeMs)
 		if age := time.Since(at); len(periods) == 0 || at.Before(periods[len(periods)-1].From) || age.Abs() > maxLag {
-			return fmt.Errorf("%w: --at=%s is not in the backup, which can restore %s", ErrInvalidOptions, FormatTime(at), FormatPeriods(periods))
+			return fmt.Errorf("%w: --at=%s is not in the backup, which can restore %s", ErrInvalidOptions, FormatTime(at),
+				FormatPeriods(periods))
 		}
 		select {
 		case <-ctx.Done():
@@ -170,7 +173,8 @@ func (p *pointInTime) loadChanges(ctx context.Context, parts []*part, parallelis
 	return nil
 }
 
-// addChanges stores the changes that are later than their part and no later than the time. Those of a partition are a prefix of its writes.
+// addChanges stores the changes that are later than their part and no later than the time. Those of a partition are a prefix of its
+// writes.
 func (p *pointInTime) addChanges(parts []*part, index *logIndex, changes []*wire.LoggedChange) error {
 	var selected []*wire.LoggedChange
 	for _, logged := range changes {
@@ -180,7 +184,8 @@ func (p *pointInTime) addChanges(parts []*part, index *logIndex, changes []*wire
 		}
 		// The write happened between its commit time and the earlier of the two later readings, unless its commit time is wrong.
 		isIncluded := change.CommitTimeMs <= p.timeMs
-		if isIncluded && p.timeMs < min(details.LaterClockMs, index.WrittenTimeMs) || !isIncluded && p.timeMs > index.WrittenTimeMs+maxClockErrorMs {
+		if isIncluded && p.timeMs < min(details.LaterClockMs, index.WrittenTimeMs) ||
+			!isIncluded && p.timeMs > index.WrittenTimeMs+maxClockErrorMs {
 			return fmt.Errorf("%w: clocks disagree on whether a write precedes --at=%s: it has commit_time=%s, and was copied at %s; "+
 				"choose a time outside that interval", ErrInvalidOptions, FormatTime(convertTime(p.timeMs)),
 				FormatTime(convertTime(change.CommitTimeMs)), FormatTime(convertTime(index.WrittenTimeMs)))
@@ -204,7 +209,8 @@ func (p *pointInTime) addChanges(parts []*part, index *logIndex, changes []*wire
 // readPart is Reader.readPart. The rows of the base that the log has left come first, and then what the log has added.
 func (p *pointInTime) readPart(ctx context.Context, listed *part, progress *Progress, visit func(*wire.BackupEntries) error) error {
 	isOwner := func(plan *streamPlan) bool { return plan.worker.getHashRange().Contains(uint64(listed.First)) }
-	err := p.streams[slices.IndexFunc(p.streams, isOwner)].reader.readPart(ctx, listed, progress, func(entries *wire.BackupEntries) (err error) {
+	base := p.streams[slices.IndexFunc(p.streams, isOwner)].reader
+	err := base.readPart(ctx, listed, progress, func(entries *wire.BackupEntries) (err error) {
 		entries.Rows = slices.DeleteFunc(entries.Rows, func(row *wire.BackupRow) bool {
 			return p.erasures.isErased(row.RoutingHash(), row.PartitionKey, listed.LastVersion)
 		})

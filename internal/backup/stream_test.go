@@ -12,7 +12,8 @@ func FuzzApplyChangeLog(f *testing.F) {
 	encoded, err := (&wire.ChangeLog{Changes: []*wire.LoggedChange{{
 		Hash: 7,
 		Change: &wire.Change{PartitionKey: []byte("p"), Version: 2, Mutations: []*wire.Mutation{
-			{Type: wire.MutationPut, SortKey: []byte("f")}, {Type: wire.MutationExpireHash}, {Type: wire.MutationDeletePrefix, SortKey: list},
+			{Type: wire.MutationPut, SortKey: []byte("f")}, {Type: wire.MutationExpireHash}, {Type: wire.MutationDeletePrefix,
+				SortKey: list},
 		}},
 		Details: &wire.ChangeDetails{
 			ListMutations: []*wire.Mutation{{Type: wire.MutationPut, Value: []byte("short")}, {Type: wire.MutationPut, SortKey: list}},

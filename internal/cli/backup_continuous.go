@@ -72,7 +72,8 @@ func (f *continuousFlags) runBackup(command *cobra.Command, transfer *transferFl
 			return classifyBackupError(err, "The same command continues the backup.")
 		}
 		return transfer.printResult(command.OutOrStdout(), map[string]any{"namespace": transfer.namespace, "restorable_until": restorable},
-			fmt.Sprintf("The backup has the writes up to %s, in %s. The same command continues it.", backup.FormatTime(restorable), store.FormatPath("")))
+			fmt.Sprintf("The backup has the writes up to %s, in %s. The same command continues it.", backup.FormatTime(restorable),
+				store.FormatPath("")))
 	})
 }
 
@@ -107,10 +108,13 @@ func (f *transferFlags) openRestoreSource(ctx context.Context, store objectstore
 	if err != nil {
 		return nil, err
 	}
-	return nil, fmt.Errorf("%w: a continuous backup needs --at; it can restore %s", backup.ErrInvalidOptions, backup.FormatPeriods(periods))
+	return nil, fmt.Errorf("%w: a continuous backup needs --at; it can restore %s", backup.ErrInvalidOptions,
+		backup.FormatPeriods(periods))
 }
 
-func (f *transferFlags) verifyContinuous(ctx context.Context, command *cobra.Command, source *backup.Continuous, worker backup.Worker) error {
+func (f *transferFlags) verifyContinuous(
+	ctx context.Context, command *cobra.Command, source *backup.Continuous, worker backup.Worker,
+) error {
 	if err := source.Verify(ctx, worker, f.parallelism, &f.progress); err != nil {
 		return err
 	}
@@ -134,7 +138,8 @@ func (f *transferFlags) printPeriods(
 	result["namespace"] = identity.Namespace
 	result["restorable"] = append([]backup.Period{}, periods...)
 	return f.printResult(command.OutOrStdout(), result,
-		fmt.Sprintf("Backup %s of namespace %s %s. It can restore %s.", identity.BackupID, identity.Namespace, outcome, backup.FormatPeriods(periods)))
+		fmt.Sprintf("Backup %s of namespace %s %s. It can restore %s.", identity.BackupID, identity.Namespace, outcome,
+			backup.FormatPeriods(periods)))
 }
 
 // setContinuousAction makes command run action on the continuous backup in its argument, without a cluster.
@@ -178,7 +183,8 @@ func newPruneCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return flags.printPeriods(ctx, command, source, "is pruned by "+formatBytes(float64(sizeBytes)), map[string]any{"deleted_bytes": sizeBytes})
+		return flags.printPeriods(ctx, command, source, "is pruned by "+formatBytes(float64(sizeBytes)),
+			map[string]any{"deleted_bytes": sizeBytes})
 	})
 	location.register(command)
 	command.Flags().Var(&before, "before", "the earliest time that must stay restorable, in RFC 3339")
@@ -192,7 +198,7 @@ func newEraseCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "erase LOCATION --partition KEY",
 		Short: "Leave one partition out of every restore from a continuous backup",
-		Long: "Make every later restore from a continuous backup leave out a partition, including its future writes. This cannot be undone.\n" +
+		Long: "Make every later restore from a continuous backup leave out a partition, and its future writes, for good.\n" +
 			"A running backup erases what 'kvgate delete --all --purge' removes by itself. It needs no cluster.\n\n" + locationHelp,
 		Example: "  kvgate backup erase s3://backups/chat --partition user:42",
 	}

@@ -48,7 +48,9 @@ func (b *backupReports) recordRead(request *wire.Request) {
 type backupCollector struct{ node *Node }
 
 // Describe implements prometheus.Collector.
-func (backupCollector) Describe(descriptions chan<- *prometheus.Desc) { descriptions <- backupTimeDescription }
+func (backupCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- backupTimeDescription
+}
 
 // Collect implements prometheus.Collector.
 func (c backupCollector) Collect(metrics chan<- prometheus.Metric) {
@@ -58,7 +60,9 @@ func (c backupCollector) Collect(metrics chan<- prometheus.Metric) {
 	// A dropped namespace and its successor can have one name.
 	timesMs := map[[2]string]uint64{}
 	for worker, report := range b.reports {
-		hasFeed := func(held *replica.Replica) bool { return held.GetShard().State().Feeds.FindFeed(worker.namespaceID) != nil }
+		hasFeed := func(held *replica.Replica) bool {
+			return held.GetShard().State().Feeds.FindFeed(worker.namespaceID) != nil
+		}
 		if !slices.ContainsFunc(replicas, hasFeed) {
 			delete(b.reports, worker)
 			continue
@@ -67,7 +71,8 @@ func (c backupCollector) Collect(metrics chan<- prometheus.Metric) {
 		timesMs[labels] = max(timesMs[labels], report.RestorableTimeMs)
 	}
 	for labels, timeMs := range timesMs {
-		if metric, err := prometheus.NewConstMetric(backupTimeDescription, prometheus.GaugeValue, float64(timeMs)/1000, labels[:]...); err == nil {
+		metric, err := prometheus.NewConstMetric(backupTimeDescription, prometheus.GaugeValue, float64(timeMs)/1000, labels[:]...)
+		if err == nil {
 			metrics <- metric
 		}
 	}

@@ -60,7 +60,8 @@ func TestContinuousBackupToS3RestoresATimeInAnotherCluster(t *testing.T) {
 	for number := 1; number <= len(workers); number++ {
 		series := fmt.Sprintf(`kvgate_storage_backup_restorable_timestamp_seconds{kvgate_namespace="default",worker="%d"} 1.`, number)
 		if !slices.ContainsFunc(source.Manifest().Nodes, func(node localcluster.NodeInfo) bool {
-			return strings.Contains(string(sendAPIRequest(t, newAPIRequest(t, "GET", "http://"+node.AdminAddress+"/metrics", "")).body), series)
+			response := sendAPIRequest(t, newAPIRequest(t, "GET", "http://"+node.AdminAddress+"/metrics", ""))
+			return strings.Contains(string(response.body), series)
 		}) {
 			t.Errorf("no node exports series=%s", series)
 		}

@@ -74,7 +74,8 @@ func (b *BackupAudit) Run(ctx context.Context) {
 	group.Go(func() { b.feed.runConsumer(ctx, b.consumer) })
 	for index := range backupWorkerCount + 1 {
 		group.Go(func() {
-			for random := rand.New(rand.NewPCG(b.feed.cluster.options.Seed, uint64(450+index))); ctx.Err() == nil; time.Sleep(time.Second) {
+			random := rand.New(rand.NewPCG(b.feed.cluster.options.Seed, uint64(450+index)))
+			for ; ctx.Err() == nil; time.Sleep(time.Second) {
 				process, kill := context.WithTimeout(ctx, drawDuration(random, 0, 30*time.Second))
 				_ = b.runWorker(process, killableStore{b.store, process}, index%backupWorkerCount+1) // Verify runs it once more.
 				kill()

@@ -113,7 +113,8 @@ func (*rowList) Close()        {}
 // listRows returns the rows of a namespace, including those of its lists.
 func (s *scenario) listRows(name string) []*wire.BackupRow {
 	list, names := &rowList{}, map[uint32]string{s.fetchConfig().FindNamespace(name).Id: name}
-	s.requireNoError(s.connectBackup(backup.Options{}).VisitRows(s.t.Context(), names, &backup.Progress{}, func() backup.RowSink { return list }))
+	s.requireNoError(s.connectBackup(backup.Options{}).VisitRows(s.t.Context(), names, &backup.Progress{},
+		func() backup.RowSink { return list }))
 	return list.rows
 }
 
@@ -177,7 +178,8 @@ func (s *scenario) writeRandomly() {
 		replacer := strings.NewReplacer("K", key, "F", field, "V", fmt.Sprint(random.IntN(1000)), "T", fmt.Sprint(ttl.Milliseconds()))
 		command := bytes.Fields([]byte(replacer.Replace(commands[random.IntN(len(commands))])))
 		header := rediscmd.AppendProgramHeader(nil, rediscmd.FindCommand(command[0]).GetFlags(command))
-		operation := &wire.Operation{Type: wire.OpRedisWrite, PartitionKey: []byte(partition), Value: rediscmd.AppendCommand(header, command)}
+		operation := &wire.Operation{Type: wire.OpRedisWrite, PartitionKey: []byte(partition),
+			Value: rediscmd.AppendCommand(header, command)}
 		result, err := s.Execute("g0", operation)
 		if s.requireNoError(err); result.Code != wire.CodeOK {
 			s.t.Fatalf("command=%q has result=%v", command, result)
@@ -197,7 +199,8 @@ func TestRestoreAtEqualsRowsListsAndHashesOfThatTime(t *testing.T) {
 		}
 		var stops []func()
 		for number := 1; number <= 3; number++ {
-			stops = append(stops, b.startWorker(backup.ContinuousOptions{Worker: backup.Worker{Number: number, Count: 3}, BaseInterval: 9 * time.Second}))
+			stops = append(stops, b.startWorker(backup.ContinuousOptions{Worker: backup.Worker{Number: number, Count: 3},
+				BaseInterval: 9 * time.Second}))
 		}
 		rowsByTime := map[time.Time][]*wire.BackupRow{}
 		for round := range roundCount {
@@ -276,13 +279,12 @@ func TestPurgeAndEraseRemoveAPartitionFromEveryRestore(t *testing.T) {
 		stop := b.startWorker(backup.ContinuousOptions{})
 		writeAll("log")
 		stop()
-		earlierFiles := b.listFiles("changes")
+		earlierFileCount := len(b.listFiles("changes"))
 		writeAll("unread")
 		beforePurge := markTime()
 		s.requireNoError(s.kv.DeletePartition(t.Context(), "purged", client.WithPurge()))
-		for _, err := range []error{s.putValue(client.Key{Partition: "purged", Sort: "new"}, 1), b.openLocation().Erase(t.Context(), []byte("erased"))} {
-			s.requireNoError(err)
-		}
+		s.requireNoError(s.putValue(client.Key{Partition: "purged", Sort: "new"}, 1))
+		s.requireNoError(b.openLocation().Erase(t.Context(), []byte("erased")))
 		afterPurge := markTime()
 		b.startWorker(backup.ContinuousOptions{})()
 
@@ -290,7 +292,8 @@ func TestPurgeAndEraseRemoveAPartitionFromEveryRestore(t *testing.T) {
 		b.requireRowsAt(afterPurge, rows)
 		rows = slices.DeleteFunc(rows, func(row *wire.BackupRow) bool { return string(row.PartitionKey) == "purged" })
 		restored := s.kv.WithNamespace(b.requireRowsAt(beforePurge, rows))
-		for partition, expected := range map[string]error{"purged": client.ErrResultExpired, "erased": client.ErrResultExpired, "kept": nil} {
+		retryErrors := map[string]error{"purged": client.ErrResultExpired, "erased": client.ErrResultExpired, "kept": nil}
+		for partition, expected := range retryErrors {
 			for _, step := range []string{"base", "log", "unread"} {
 				_, _, err := restored.Increment(t.Context(), client.Key{Partition: partition, Sort: step}, 7, client.WithRequestID(step))
 				if !errors.Is(err, expected) {
@@ -301,7 +304,7 @@ func TestPurgeAndEraseRemoveAPartitionFromEveryRestore(t *testing.T) {
 		decoder, err := zstd.NewReader(nil)
 		s.requireNoError(err)
 		defer decoder.Close()
-		for _, path := range slices.DeleteFunc(b.listFiles("changes"), func(path string) bool { return slices.Contains(earlierFiles, path) }) {
+		for _, path := range b.listFiles("changes")[earlierFileCount:] {
 			content, err := os.ReadFile(path)
 			s.requireNoError(err)
 			content, err = decoder.DecodeAll(content, nil)
