@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/backup/objectstore"
 	"github.com/kiwave/kvgate/internal/testing/history"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
@@ -20,6 +20,8 @@ const (
 	auditedRestoreCount = 3
 	// maxCommitTimeLag bounds how far a leader's estimate of the other clocks is behind.
 	maxCommitTimeLag = time.Second
+	// maxCommitDuration exceeds the time from a write's proposal to its apply while its leader answers reads.
+	maxCommitDuration = 10 * time.Second
 )
 
 // A counterWrite is an acknowledged increment of a FeedAudit.
@@ -136,7 +138,8 @@ func (b *BackupAudit) Verify(ctx context.Context) (restoreCount int, err error) 
 }
 
 func (b *BackupAudit) restoreRows(ctx context.Context, location *backup.Continuous, at time.Time, name string) (feedRows, error) {
-	admin, err := backup.Connect(ctx, b.feed.cluster.Pool, b.feed.cluster.StorageAddresses(), backup.Options{})
+	// A lasting fault can leave a link on which one large row takes longer than the default timeout.
+	admin, err := backup.Connect(ctx, b.feed.cluster.Pool, b.feed.cluster.StorageAddresses(), backup.Options{CallTimeout: wire.MaxTimeout})
 	if err != nil {
 		return nil, err
 	}
@@ -161,10 +164,35 @@ func (b *BackupAudit) compareRows(restored feedRows, at time.Time) error {
 			return fmt.Errorf("the counter has count=%d, which contradicts write=%+v", value, write)
 		}
 	}
-	expected := newFeedConsumer(b.initialRows, "", "", b.consumer.isCovered)
-	changes := slices.DeleteFunc(slices.Clone(b.consumer.changes), func(change client.Change) bool { return change.CommitTime.After(at) })
-	if err := expected.applyPage(client.ChangePage{Changes: changes}, nil); err != nil {
-		return err
+	changesByPartition := map[string][]client.Change{}
+	for _, rows := range []feedRows{b.initialRows, restored} {
+		for key := range rows {
+			changesByPartition[key.Partition] = nil
+		}
+	}
+	for _, change := range b.consumer.changes {
+		if !change.CommitTime.After(at) {
+			changesByPartition[change.Partition] = append(changesByPartition[change.Partition], change)
+		}
+	}
+	for partition, changes := range changesByPartition {
+		if err := b.comparePartition(restored, partition, changes, at.Add(-maxCommitDuration)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// comparePartition expects a prefix of changes. Those from inFlightFrom on may not have been acknowledged at the restore's time.
+func (b *BackupAudit) comparePartition(restored feedRows, partition string, changes []client.Change, inFlightFrom time.Time) error {
+	expected := newFeedConsumer(b.initialRows, "", "", func(candidate string) bool { return candidate == partition })
+	for _, change := range changes {
+		if change.CommitTime.After(inFlightFrom) && expected.compareRows(restored) == nil {
+			return nil
+		}
+		if err := expected.applyPage(client.ChangePage{Changes: []client.Change{change}}, nil); err != nil {
+			return err
+		}
 	}
 	return expected.compareRows(restored)
 }
