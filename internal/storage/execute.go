@@ -248,11 +248,12 @@ func (e *execution) reply(response *wire.Response) {
 			controller.ObserveDelay(now, resource, now.Sub(e.call.ReceivedAt))
 		}
 		e.node.metrics.latency.Observe(now.Sub(e.call.ReceivedAt).Seconds())
-		if e.call.Method == wire.Method_METHOD_RESTORE {
+		switch e.call.Method {
+		case wire.Method_METHOD_RESTORE:
 			e.paceRestore(now, response)
-		} else if e.call.Method == wire.Method_METHOD_READ_CHANGE_LOG {
+		case wire.Method_METHOD_READ_CHANGE_LOG:
 			e.node.backups.recordRead(e.request)
-		} else {
+		default:
 			e.node.snapshots.ObserveRequest(now.Sub(e.call.ReceivedAt) - e.pacedFor)
 		}
 		e.chargeResponse(now)

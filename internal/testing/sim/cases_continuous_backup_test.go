@@ -398,7 +398,7 @@ func TestContinuousBackupRefusesTheTimesOfAGapAndTakesANewBase(t *testing.T) {
 }
 
 func TestRestoreRefusesATimeThatTwoClocksDisagreeOn(t *testing.T) {
-	runScenario(t, sim.Options{StorageCount: 3}, func(t *testing.T, s *scenario) {
+	runScenario(t, sim.Options{StorageCount: 3}, func(_ *testing.T, s *scenario) {
 		b := s.newContinuousBackup()
 		stop := b.startWorker(backup.ContinuousOptions{})
 		followers := s.listOtherNodes(s.FindLeader(1))
