@@ -35,10 +35,12 @@ func (r *Replica) proposeFeedCommand(current *Leadership) bool {
 		r.propose(current, &proposal{command: &wire.Command{Feeds: settings}})
 		return true
 	}
-	hour := selectFirstKeptHour(kv.ListChangeHours(state), state.TimeMs, r.getSpacePressure(current))
-	switch {
-	case hour == 0:
+	pressure := r.getSpacePressure(current)
+	switch hour := selectFirstKeptHour(kv.ListChangeHours(state), state.TimeMs, pressure); {
+	case hour == 0 && pressure < health.SpaceLow:
 		r.election.trimAt = 0
+	case hour == 0:
+		// A disk that alternates between low and full must not restart the interval.
 	case r.election.trimAt == 0:
 		r.election.trimAt = r.now + trimInterval
 	case r.now >= r.election.trimAt:
