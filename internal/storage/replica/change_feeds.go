@@ -38,13 +38,13 @@ func (r *Replica) proposeFeedCommand(current *Leadership) bool {
 	pressure := r.getSpacePressure(current)
 	switch hour := selectFirstKeptHour(kv.ListChangeHours(state), state.TimeMs, pressure); {
 	case hour == 0 && pressure < health.SpaceLow:
-		r.election.trimAt = 0
+		r.leading.trimAt = 0
 	case hour == 0:
 		// A disk that alternates between low and full must not restart the interval.
-	case r.election.trimAt == 0:
-		r.election.trimAt = r.now + trimInterval
-	case r.now >= r.election.trimAt:
-		r.election.trimAt = 0
+	case r.leading.trimAt == 0:
+		r.leading.trimAt = r.now + trimInterval
+	case r.now >= r.leading.trimAt:
+		r.leading.trimAt = 0
 		r.logger.Warn("deleting changes early to free disk space", "first_kept_hour", time.UnixMilli(int64(uint64(hour)*hourMs)).UTC())
 		r.propose(current, &proposal{command: &wire.Command{FirstKeptChangeHour: hour}})
 		return true

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -37,6 +39,10 @@ type incomingTransfer struct {
 	disconnected <-chan struct{}
 	// isWaiting means that the transfer's goroutine has nothing to write.
 	isWaiting bool
+
+	// The other fields belong to the transfer's goroutine. writtenBytes is uncompressed.
+	isNewReplica bool
+	writtenBytes int64
 }
 
 // isSuspended reports whether the transfer only waits for its sender to reconnect.
@@ -64,7 +70,8 @@ func (t *Transfers) routeChunk(chunk incomingChunk, disconnected <-chan struct{}
 		if chunk.State.GetShard().GetHashRange() == nil {
 			return errTransferEnded
 		}
-		if t.evictSuspendedLocked(chunk.State.Shard.ShardId); len(t.incoming) >= maxIncomingCount {
+		t.evictSuspendedLocked(chunk.State.Shard.ShardId)
+		if t.countRepairsLocked() >= maxIncomingCount || isMove(chunk.SnapshotChunk) && len(t.incoming) >= maxIncomingCount {
 			return errNoFreeSlot
 		}
 		transfer = &incomingTransfer{first: chunk.SnapshotChunk, arrived: make(chan struct{}, 1)}
@@ -79,6 +86,26 @@ func (t *Transfers) routeChunk(chunk incomingChunk, disconnected <-chan struct{}
 	transfer.isWaiting = false
 	transfer.notify()
 	return nil
+}
+
+func isMove(first *wire.SnapshotChunk) bool { return first.State.Shard.IsMoveTarget(first.ToReplicaId) }
+
+func (t *Transfers) countRepairsLocked() (repairCount int) {
+	for _, transfer := range t.incoming {
+		if !isMove(transfer.first) {
+			repairCount++
+		}
+	}
+	return repairCount
+}
+
+func (t *Transfers) selectIncomingLimiter(transfer *incomingTransfer) *rate.Limiter {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if isMove(transfer.first) && t.countRepairsLocked() > 0 {
+		return t.pacer.incomingYieldLimiter
+	}
+	return t.pacer.incomingLimiter
 }
 
 // evictSuspendedLocked ends the suspended transfers that a new one for shardID supersedes, or whose slot it needs.
@@ -108,7 +135,7 @@ func (t *Transfers) endIncomingLocked(transfer *incomingTransfer, result error) 
 }
 
 // waitForChunk returns the message with sequence, unless the transfer must give up its slot and its files first.
-func (t *Transfers) waitForChunk(transfer *incomingTransfer, sequence uint64, purpose Purpose) (incomingChunk, error) {
+func (t *Transfers) waitForChunk(transfer *incomingTransfer, sequence uint64) (incomingChunk, error) {
 	for timeout := time.After(chunkTimeout); ; {
 		if chunk, err := t.takeChunk(transfer, sequence); err != nil || chunk.SnapshotChunk != nil {
 			return chunk, err
@@ -116,7 +143,7 @@ func (t *Transfers) waitForChunk(transfer *incomingTransfer, sequence uint64, pu
 		select {
 		case <-transfer.arrived:
 		case <-time.After(spaceCheckInterval):
-			if err := t.checkSpace(transfer.first, purpose, 0); err != nil {
+			if err := t.checkSpace(transfer, 0); err != nil {
 				return incomingChunk{}, err
 			}
 		case <-timeout:
