@@ -56,3 +56,27 @@ A reader of a namespace would be woken by nearly every batch, so it polls every 
 
 `make simulate FEED=true` exports at random times, follows each export's cursor and compares both with the acknowledged history. 120 seeds passed, with 657,176 changes, 848 splits and
 4,407 elections. test/mutation plants 6 bugs for that check and 7 for directed tests.
+
+## Measurements
+
+On 32 vCPUs with 3 storage nodes, 4 gateways and the workload `chat`. The first row is the last commit without the feed, and the others ran in the order given. The host withheld 15, 16 and 126 CPU-seconds
+from the first row's runs of 22 s, and 444, 166 and 178 from the other rows together, which took 146 s. A cell has million calls/s and server µs per call.
+
+| Saturated, 10 s | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| Before the feed existed | 1.09, 17.1 | 1.22, 15.4 | 0.68, 19.4 |
+| Feed off | 1.13, 15.9 | 1.27, 14.9 | 1.24, 15.2 |
+| Feed on, one consumer | 1.06, 19.1 | 1.09, 18.6 | 0.81, 20.6 |
+| Feed on, a consumer that pauses for 5 s after each page | 1.06, 18.3 | 1.17, 17.2 | 0.72, 21.1 |
+| Feed off again | 0.98, 16.9 | 1.08, 15.9 | 1.26, 15.0 |
+
+The consumer kept up with 50,000 changes/s, with a lag p99 of 0.3 to 1.9 s. The slow one cost no more than the one that kept up.
+
+| 1,000 actions/s | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| Feed off: action p50 and p99, ms | 40, 73 | 45, 80 | 17, 24 |
+| One consumer | 57, 120 | 15, 35 | 17, 25 |
+| 10,000 viewers and 1,000 writes/s to them | 53, 146 | 16, 161 | 15, 59 |
+| Their delay, p50 and p99, ms | 1.8, 134 | 1.1, 5.9 | 1.0, 283 |
+
+The viewers run in the load generator's process, so their start also delays the generator.
