@@ -327,7 +327,7 @@ func TestPruneKeepsLaterTimesAndDamageFailsTheRestore(t *testing.T) {
 		b.startWorker(backup.ContinuousOptions{})()
 		var times []time.Time
 		var rows [][]*wire.BackupRow
-		for _, baseInterval := range []time.Duration{time.Millisecond, time.Hour, time.Hour} {
+		for _, baseInterval := range []time.Duration{500 * time.Millisecond, time.Hour, time.Hour} {
 			s.putValues(3, 10, 0)
 			times, rows = append(times, markTime()), append(rows, s.listRows("default"))
 			b.startWorker(backup.ContinuousOptions{BaseInterval: baseInterval})()
