@@ -186,11 +186,11 @@ groups:
           summary: No complete backup has started within 36 hours.
           runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgatebackupoutdated
       - alert: KvgateContinuousBackupBehind
-        expr: time() - max by (cluster, kvgate_namespace, worker) (kvgate_storage_backup_restorable_timestamp_seconds) > 60
+        expr: time() - max by (cluster, backup_namespace, worker) (kvgate_storage_backup_restorable_timestamp_seconds) > 60
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: Worker {{ $labels.worker }} of the continuous backup of {{ $labels.kvgate_namespace }} is over a minute behind.
+          summary: Worker {{ $labels.worker }} of the continuous backup of {{ $labels.backup_namespace }} is over a minute behind.
           runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgatecontinuousbackupbehind
       - alert: KvgateLogsDropped
         expr: increase(kvgate_log_dropped_records_total[10m]) > 0

@@ -329,16 +329,16 @@ tests:
     interval: 1m
     input_series:
       # n1 has led the worker's shards only at the start, and the worker stops after 20 minutes.
-      - series: kvgate_storage_backup_restorable_timestamp_seconds{cluster="a", instance="n1", kvgate_namespace="chat", worker="2"}
+      - series: kvgate_storage_backup_restorable_timestamp_seconds{cluster="a", instance="n1", backup_namespace="chat", worker="2"}
         values: 0x40
-      - series: kvgate_storage_backup_restorable_timestamp_seconds{cluster="a", instance="n2", kvgate_namespace="chat", worker="2"}
+      - series: kvgate_storage_backup_restorable_timestamp_seconds{cluster="a", instance="n2", backup_namespace="chat", worker="2"}
         values: 0+60x20 1200x20
     alert_rule_test:
       - {eval_time: 25m, alertname: KvgateContinuousBackupBehind}
       - eval_time: 35m
         alertname: KvgateContinuousBackupBehind
         exp_alerts:
-          - exp_labels: {cluster: a, kvgate_namespace: chat, worker: "2", severity: ticket}
+          - exp_labels: {cluster: a, backup_namespace: chat, worker: "2", severity: ticket}
             exp_annotations:
               summary: Worker 2 of the continuous backup of chat is over a minute behind.
               runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgatecontinuousbackupbehind

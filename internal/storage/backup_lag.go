@@ -14,7 +14,7 @@ import (
 
 var backupTimeDescription = prometheus.NewDesc("kvgate_storage_backup_restorable_timestamp_seconds",
 	"The latest time that a worker of a continuous backup can restore, as of its last read from this node, or 0.",
-	[]string{"kvgate_namespace", "worker"}, nil)
+	[]string{"backup_namespace", "worker"}, nil)
 
 // backupReports has what the workers of continuous backups report with their reads, so that they need no port of their own.
 // The report of a worker that has stopped remains until its namespace has no feed.

@@ -58,7 +58,7 @@ func TestContinuousBackupToS3RestoresATimeInAnotherCluster(t *testing.T) {
 		worker.requireExit(0, "has finished a base")
 	}
 	for number := 1; number <= len(workers); number++ {
-		series := fmt.Sprintf(`kvgate_storage_backup_restorable_timestamp_seconds{kvgate_namespace="default",worker="%d"} 1.`, number)
+		series := fmt.Sprintf(`kvgate_storage_backup_restorable_timestamp_seconds{backup_namespace="default",worker="%d"} 1.`, number)
 		if !slices.ContainsFunc(source.Manifest().Nodes, func(node localcluster.NodeInfo) bool {
 			response := sendAPIRequest(t, newAPIRequest(t, "GET", "http://"+node.AdminAddress+"/metrics", ""))
 			return strings.Contains(string(response.body), series)

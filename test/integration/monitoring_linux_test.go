@@ -85,14 +85,17 @@ func TestMonitoringOfASecureCluster(t *testing.T) {
 	adminClient := credentials.NewHTTPClient(time.Minute)
 
 	t.Run("every metric that is named is exported", func(t *testing.T) {
+		commands := &transferCluster{Cluster: cluster, t: t, ctx: ctx}
+		worker := commands.startCommand("", "backup", t.TempDir(), "--namespace=default", "--continuous")
+		defer func() { _, _ = worker.Process.Kill(), worker.Wait() }()
 		var exposition string
-		waitUntil(ctx, t, "the controller has run", func() bool {
+		waitUntil(ctx, t, "the controller and the backup have run", func() bool {
 			exposition = ""
 			for _, node := range manifest.Nodes {
 				_, body := fetchURL(t, adminClient, credentials.FormatURL(node.AdminAddress, "/metrics"))
 				exposition += body
 			}
-			return strings.Contains(exposition, "\nkvgate_cluster_shards ")
+			return strings.Contains(exposition, "\nkvgate_cluster_shards ") && strings.Contains(exposition, "\nkvgate_storage_backup_")
 		})
 		if count := strings.Count(exposition, "\nkvgate_cluster_shards 4\n"); count != 1 {
 			t.Errorf("%d nodes export kvgate_cluster_shards 4, expected only the metadata leader", count)
