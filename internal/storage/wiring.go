@@ -32,7 +32,10 @@ func (n *Node) newPeerSet() *peer.Set {
 // peerHost implements peer.Host without adding to the exported methods of Node.
 type peerHost struct{ *Node }
 
-func (n peerHost) ObservePeerChange() { n.replicas.TickAll() }
+func (n peerHost) ObservePeerChange() {
+	n.replicas.TickAll()
+	n.invalidations.CheckConnections()
+}
 
 func (n peerHost) SendClusterState(ctx context.Context, channel *transport.Channel) {
 	n.sendClusterState(ctx, channel)
@@ -102,6 +105,8 @@ func (n *Node) newReplicaSet() *replica.Set {
 type replicaHost struct{ *Node }
 
 func (n replicaHost) GetHealth() *health.Status { return n.getHealth() }
+
+func (n replicaHost) GetCachePosition() *wire.CachePosition { return n.invalidations.GetPosition() }
 
 func (n replicaHost) CanAppend() bool { return n.canAppend() }
 
