@@ -83,7 +83,7 @@ type applyState struct {
 func (sh *Shard) NewBatch() *Batch {
 	memory := batchMemoryPool.Get().(*batchMemory)
 	rows := view{db: sh.store.db, buffer: sh.buffer, pendingRecords: &memory.records}
-	rows.usesLastLevelFilters = sh.store.engine.UsesLastLevelFilters()
+	rows.selectFilters(sh.store.engine)
 	b := &Batch{shard: sh, memory: memory, view: rows, state: copyState(sh.State())}
 	b.view.auxiliary = &memory.auxiliary
 	b.view.auxiliary.start(&b.view, sh, sourceLatest, cache.NoFill)

@@ -33,7 +33,12 @@ type cursorPosition struct {
 // key to IterOptions.SkipPoint, so observeKey counts them and then overwrites the limit in place.
 // If Pebble ever copied the limit, scans would lose their bound but stay correct.
 type storedCursor struct {
-	iterator     *pebble.Iterator
+	iterator *pebble.Iterator
+	// skipsOtherHashes lets a scan of one hash use filtered. That costs about a microsecond, and saves reads of blocks.
+	skipsOtherHashes bool
+	filtered         filteredIterator
+	// active is the iterator of the current key range.
+	active       *pebble.Iterator
 	lower, upper []byte
 	reverse      bool
 	isStarted    bool
@@ -47,12 +52,12 @@ type storedCursor struct {
 
 // start positions the cursor before the keys from lower up to but excluding upper.
 func (c *storedCursor) start(lower, upper []byte, reverse bool, maxKeyCount int) {
-	c.iterator.SetBounds(lower, upper)
-	*c = storedCursor{
-		iterator: c.iterator, lower: lower, upper: upper, reverse: reverse,
-		remainingKeyCount: maxKeyCount + 1, lastKey: c.lastKey[:0],
-	}
-	if !reverse {
+	c.active = c.selectIterator(lower, upper)
+	c.lower, c.upper, c.reverse = lower, upper, reverse
+	c.isStarted, c.isBudgetSpent = false, false
+	c.remainingKeyCount = maxKeyCount + 1
+	c.lastKey = c.lastKey[:0]
+	if c.limit[0] = 0; !reverse {
 		c.limit[0] = math.MaxUint8
 	}
 }
@@ -85,14 +90,14 @@ func (c *storedCursor) readNext() (cursorPosition, error) {
 	switch validity {
 	case pebble.IterValid:
 		if c.isBudgetSpent {
-			c.lastKey = append(c.lastKey[:0], c.iterator.Key()...)
+			c.lastKey = append(c.lastKey[:0], c.active.Key()...)
 		}
-		stored, err := readRow(c.iterator)
-		return cursorPosition{state: cursorAtRow, key: c.iterator.Key(), row: stored}, err
+		stored, err := readRow(c.active)
+		return cursorPosition{state: cursorAtRow, key: c.active.Key(), row: stored}, err
 	case pebble.IterAtLimit:
-		return cursorPosition{state: cursorPaused, key: c.lastKey}, c.iterator.Error()
+		return cursorPosition{state: cursorPaused, key: c.lastKey}, c.active.Error()
 	default:
-		return cursorPosition{state: cursorExhausted}, c.iterator.Error()
+		return cursorPosition{state: cursorExhausted}, c.active.Error()
 	}
 }
 
@@ -101,13 +106,13 @@ func (c *storedCursor) stepIterator() pebble.IterValidityState {
 	c.isStarted = true
 	switch {
 	case wasStarted && c.reverse:
-		return c.iterator.PrevWithLimit(c.limit[:])
+		return c.active.PrevWithLimit(c.limit[:])
 	case wasStarted:
-		return c.iterator.NextWithLimit(c.limit[:])
+		return c.active.NextWithLimit(c.limit[:])
 	case c.reverse:
-		return c.iterator.SeekLTWithLimit(c.upper, c.limit[:])
+		return c.active.SeekLTWithLimit(c.upper, c.limit[:])
 	default:
-		return c.iterator.SeekGEWithLimit(c.lower, c.limit[:])
+		return c.active.SeekGEWithLimit(c.lower, c.limit[:])
 	}
 }
 

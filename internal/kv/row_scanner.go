@@ -3,6 +3,8 @@ package kv
 import (
 	"math"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/kv/layout"
 )
@@ -137,6 +139,13 @@ func (s *storedSegments) startSegment(lower, upper []byte, reverse bool) {
 }
 
 func (s *storedSegments) countSteps() uint64 {
-	stats := s.iterator.Stats().InternalStats
+	if s.filtered.iterator != nil {
+		return countIteratorSteps(s.iterator) + countIteratorSteps(s.filtered.iterator)
+	}
+	return countIteratorSteps(s.iterator)
+}
+
+func countIteratorSteps(iterator *pebble.Iterator) uint64 {
+	stats := iterator.Stats().InternalStats
 	return stats.PointCount + stats.ValueBytes/valueBytesPerStep
 }

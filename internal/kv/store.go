@@ -73,6 +73,7 @@ func Open(directory string, options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	options.NewBlockCollector = newPartitionCollector
 	opened, err := engine.Open(options.FS.PathJoin(directory, databaseDirectoryName), options)
 	if err != nil {
 		return nil, fmt.Errorf("open store in directory=%q: %w", directory, err)

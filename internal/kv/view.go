@@ -40,6 +40,12 @@ type view struct {
 	scratch cache.RowList
 }
 
+// selectFilters adapts the view to the size of the store. It changes no result.
+func (v *view) selectFilters(source *engine.Engine) {
+	v.usesLastLevelFilters = source.UsesLastLevelFilters()
+	v.cursor.skipsOtherHashes = source.ExceedsCache()
+}
+
 func (v *view) openIterator() (*pebble.Iterator, error) {
 	if v.buffer != nil && v.buffer.CountDrains() != v.drainCount {
 		v.drainCount = v.buffer.CountDrains()
@@ -64,6 +70,8 @@ func (v *view) closeIterator(cause error) error {
 	if iterator == nil {
 		return cause
 	}
+	cause = v.cursor.filtered.closeIterator(cause)
+	v.cursor.active = nil
 	if v.cursor.iterator = nil; v.scanner != nil {
 		v.scanner.releaseReferences()
 	}

@@ -160,7 +160,7 @@ func (p *Prefetch) Run() (unrecordedIndex uint64, err error) {
 	}
 	defer sh.store.engine.Release()
 	v.db = sh.store.db
-	v.usesLastLevelFilters = sh.store.engine.UsesLastLevelFilters()
+	v.selectFilters(sh.store.engine)
 	for _, prefix := range p.prefixes {
 		if err := v.closeIterator(p.scanPrefix(prefix)); err != nil {
 			return 0, err
