@@ -19,14 +19,11 @@ import (
 )
 
 const (
-	// checksumStepBytes is how much Checksum reads between two pauses.
-	checksumStepBytes = 256 << 10
-	// checksumPauseFactor is the pause as a multiple of the step's duration. An eighth of a core reads 1 TB a day several times over.
-	checksumPauseFactor = 7
-	// maxChecksumPause keeps one slow step from holding the snapshot for long.
-	maxChecksumPause = 100 * time.Millisecond
+	// Checksum reads checksumStepBytes in each checksumStepInterval. That is 1 TB in six hours, for about a sixth of a core.
+	checksumStepBytes    = 1 << 20
+	checksumStepInterval = 20 * time.Millisecond
 	// unpacedChecksumSteps lets a small shard finish at once.
-	unpacedChecksumSteps = 64
+	unpacedChecksumSteps = 16
 )
 
 // A Snapshot is a shard's content at one applied index. One goroutine at a time may use it. Any read
@@ -117,7 +114,7 @@ func (s *Snapshot) Checksum(ctx context.Context) (uint64, error) {
 			return addEntryToChecksum(digest, key, value)
 		})
 		if err == nil && stepCount >= unpacedChecksumSteps {
-			time.Sleep(min(checksumPauseFactor*time.Since(startedAt), maxChecksumPause))
+			time.Sleep(checksumStepInterval - time.Since(startedAt))
 		}
 		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return 0, err
