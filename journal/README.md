@@ -12,6 +12,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Width: every operation at every size](width.md)
 - [Scaling to a fleet](scaling.md)
 - [Data beyond memory](large-data.md)
+- [Cold reads and a deep level 0](cold-reads.md)
 - [Where the CPU goes](cpu-cost.md)
 - [What is left in the data path](data-path-profile.md)
 - [What the correctness fixes cost](cost-of-correctness-fixes.md)
@@ -66,6 +67,9 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Pebble's memory outside the Go heap](off-heap-memory.md)
 - [Request records](request-ids.md)
 - [Erasure and keyed request records](erasure.md)
+- [Opaque request IDs at scale](opaque-request-ids.md)
+- [Reclaiming expired rows](expiry.md)
+- [Compression, the checksum and the hourly work](disk-work.md)
 - [The change feed](change-feed.md)
 - [Appends with sort keys that the shard assigns](append.md)
 - [The expiry of a Redis hash](hash-expiry.md)
