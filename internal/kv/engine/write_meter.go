@@ -13,13 +13,17 @@ const (
 	smoothedRateTimeConstant = 1.0 / 8
 	depthTimeConstant        = 3
 	meanRateTimeConstant     = pressureSublevelCount - backlogSublevelCount
-	// integralTimeConstant spans about six cycles of level 0. With fewer, the rate overshoots while the level first fills.
-	integralTimeConstant = 2 * meanRateTimeConstant
+	// integralTimeConstant spans about nine cycles of level 0. With fewer, the rate overshoots while the level first fills.
+	integralTimeConstant = 3 * meanRateTimeConstant
 )
 
+// targetDepth is where the loop holds level 0. It leaves room for the sublevels that arrive during one compaction, and for
+// the loop's overshoot, before the current count has to brake.
+const targetDepth = 14
+
 // A writeMeter estimates the write rate that compactions can sustain: the mean rate so far, corrected by the
-// depth of level 0. Admitting that rate is a proportional-integral loop, which holds the depth halfway between
-// backlogSublevelCount and pressureSublevelCount (journal/write-admission.md).
+// depth of level 0. Admitting that rate is a proportional-integral loop, which holds the depth at targetDepth
+// (journal/write-admission.md).
 //
 // Rates are in memtables per second. The slow means age by the memtables written, not by time, because a
 // memtable adds one sublevel. The loop is therefore equally damped at every write rate and memtable size.
@@ -60,7 +64,8 @@ func (m *writeMeter) computeDebtRatio(sublevelCount int64) float64 {
 		return 0
 	}
 	// The cost of compactions varies over minutes. The square root lets the depth absorb that, instead of the admitted rate.
-	meanCorrection := math.Sqrt(backlog / max(pressureSublevelCount-m.meanDepth, 1))
+	const targetRatio = float64(targetDepth-backlogSublevelCount) / (pressureSublevelCount - targetDepth)
+	meanCorrection := math.Sqrt(backlog / max(pressureSublevelCount-m.meanDepth, 1) / targetRatio)
 	// The mean lags, so the current sublevels take over as they approach write pressure.
 	currentCorrection := backlog / max(2*float64(pressureSublevelCount-1-sublevelCount), 1)
 	return min(m.recentRate, m.smoothedRate) / m.integralRate * max(meanCorrection, currentCorrection)

@@ -105,6 +105,33 @@ func TestWritesAreAdmittedAtTheRateThatCompactionsSustain(t *testing.T) {
 	}
 }
 
+// startSlowMemTableOverload returns a model whose level 0 has filled at five times modelCapacity.
+func startSlowMemTableOverload(seed uint64) *writeModel {
+	model := newWriteModel(6)
+	model.random = rand.New(rand.NewPCG(seed, 2))
+	model.offerLoad(0.3, 30*time.Second)
+	model.offerLoad(5, 3*time.Minute)
+	return model
+}
+
+// The seeds of these two tests are those of journal/bugs/write-admission-undershoots.md.
+func TestWriteAdmissionDoesNotUndershoot(t *testing.T) {
+	if admittedLoad, _ := startSlowMemTableOverload(57).offerLoad(5, 30*time.Second); admittedLoad < 0.8 {
+		t.Errorf("admitted_load=%.2f, expected at least 0.8", admittedLoad)
+	}
+}
+
+func TestDeepLevelZeroShedsNothingAfterOverload(t *testing.T) {
+	model := startSlowMemTableOverload(97)
+	for range 20 {
+		model.offerLoad(5, 30*time.Second)
+	}
+	model.offerLoad(0.4, time.Second)
+	if _, refusedRatio := model.offerLoad(0.4, 30*time.Second); refusedRatio > 0 {
+		t.Errorf("refused_ratio=%v from 1 s after the overload, expected 0", refusedRatio)
+	}
+}
+
 func TestWritesWithoutBacklogAreNotShed(t *testing.T) {
 	model := newWriteModel(6)
 	for _, phase := range []struct {

@@ -42,7 +42,7 @@ spec:
             - --admin-listen=:7401
             - --seeds=kvgate-storage-a-0.kvgate-storage:7400,kvgate-storage-b-0.kvgate-storage:7400,kvgate-storage-c-0.kvgate-storage:7400
             - --data-dir=/var/lib/kvgate/data
-            - --cache-size=4GiB
+            - --cache-size=8GiB
             - --credentials=/etc/kvgate/storage
             - --log-format=json
           env:
@@ -69,8 +69,8 @@ spec:
             failureThreshold: 1
           # No CPU limit: throttling delays heartbeats and every queued request.
           resources:
-            requests: {cpu: "4", memory: 12Gi}
-            limits: {memory: 12Gi}
+            requests: {cpu: "4", memory: 20Gi}
+            limits: {memory: 20Gi}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
