@@ -1,5 +1,7 @@
 package runtimetuning
 
+import "runtime"
+
 // TuneGateway configures a gateway's process.
 func TuneGateway() { gatewayGCPolicy.apply() }
 
@@ -16,8 +18,9 @@ func TuneSidecar() { sidecarGCPolicy.apply() }
 // TuneStorage configures the process of a storage node whose caches and memtables take cacheBytes. It
 // returns the number of CPUs that the process may use.
 func TuneStorage(cacheBytes int64) (cpuCount int) {
-	policy := newStorageGCPolicy(cacheBytes)
-	adviseHugePages(cacheBytes + int64(policy.maxHeadroomBytes))
-	policy.apply()
+	newStorageGCPolicy(cacheBytes).apply()
 	return addSchedulerSlots()
 }
+
+// TuneGenerator configures a process that offers load.
+func TuneGenerator() { newGeneratorGCPolicy(int64(runtime.GOMAXPROCS(0))).apply() }

@@ -15,8 +15,8 @@ import (
 )
 
 // maxInFlightProposals makes writes that arrive during replication share the next entry. An entry
-// costs far more than a write in it.
-const maxInFlightProposals = 2
+// costs far more than a write in it, but a limit of two delays writes at a moderate load (journal/hand-offs.md).
+const maxInFlightProposals = 4
 
 // refusalRetryAfter is the hint for a write that leaves the queue without being proposed.
 const refusalRetryAfter = 50 * time.Millisecond
@@ -31,6 +31,8 @@ type Write struct {
 	Deadline time.Time
 	// Finish is called once, with a result for each operation of Request. It must not block.
 	Finish func(results []*wire.Result)
+	// InvalidationWait is the time for which a part of the write has waited for the gateways' caches. It is set before Finish.
+	InvalidationWait time.Duration
 
 	// sizeBytes is the encoded size of Request.
 	sizeBytes int
@@ -182,13 +184,6 @@ func findTimeRefusal(current *Leadership, now peer.ClockReading) *wire.Result {
 func newAmbiguousTimeRefusal() *wire.Result {
 	return wire.NewRefusal(wire.CodeUnavailable, refusalRetryAfter,
 		"a TTL cannot start: the shard has two live replicas and their clocks differ by more than "+peer.MaxClockDifference.String())
-}
-
-func setsTTL(operations []*wire.Operation) bool {
-	return slices.ContainsFunc(operations, func(operation *wire.Operation) bool {
-		options := operation.GetOptions()
-		return options.GetTtlMs() != 0 || options.GetInitialTtlMs() != 0 || operation.HasRedisFlag(wire.RedisSetsTTL) || setsTTL(options.GetOperations())
-	})
 }
 
 func (r *Replica) propose(current *Leadership, next *proposal) {
