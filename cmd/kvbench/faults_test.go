@@ -119,7 +119,7 @@ func TestFaultsAndFailoverOnGivenCluster(t *testing.T) {
 
 func TestLargeDataReportsBothSizes(t *testing.T) {
 	skipWithoutProcesses(t)
-	const parameters = "kind: large-data\nlarge_data: {max_settle_time: 0s, puts: 100, expiring_rows: 100, ttl: 2s}"
+	const parameters = "kind: large-data\nlarge_data: {max_settle_time: 0s, puts: 100, expiring_rows: 100, ttl: 1s}"
 	fields := runForReport(t, smallScenario+parameters, "--rate", "5", "--duration", "500ms")
 	for name, expectedUsers := range map[string]float64{"small": 1, "large": 5} {
 		figures, _ := fields[name].(map[string]any)

@@ -254,9 +254,8 @@ func (r *sizeRun) measureExpiry(ctx context.Context) error {
 		return err
 	}
 	killedAt := time.Now()
-	if killedAt.Sub(startedAt) > spec.TTL {
-		return fmt.Errorf("large_data.ttl=%s must exceed the %s that the writes took", spec.TTL, killedAt.Sub(startedAt))
-	}
+	// The restart resets the counter, which is above 0 if the writes have outlasted the TTL.
+	earlierCount, _ := r.monitor.scrapeCounter(ctx, r.victim.AdminAddress, expiredKeysCounter)
 	if err := errors.Join(r.nodes.KillNodes(r.victim.Name), r.nodes.RestoreNodes()); err != nil {
 		return err
 	}
@@ -268,7 +267,7 @@ func (r *sizeRun) measureExpiry(ctx context.Context) error {
 		return err
 	}
 	before, expiredAt := r.readStorageUsage(), killedAt.Add(spec.TTL)
-	isCounted, err := r.waitForExpiry(ctx, expiredAt)
+	isCounted, err := r.waitForExpiry(ctx, expiredAt, earlierCount)
 	if err != nil {
 		return err
 	}
@@ -285,9 +284,9 @@ func (r *sizeRun) measureExpiry(ctx context.Context) error {
 }
 
 // waitForExpiry waits until the nodes have deleted three replicas of each row. An earlier release does not count those.
-func (r *sizeRun) waitForExpiry(ctx context.Context, expiredAt time.Time) (isCounted bool, err error) {
+func (r *sizeRun) waitForExpiry(ctx context.Context, expiredAt time.Time, earlierCount float64) (isCounted bool, err error) {
 	for err = fault.Sleep(ctx, time.Until(expiredAt)); err == nil; err = fault.Sleep(ctx, rebuildSampleInterval) {
-		deletedCount := 0.0
+		deletedCount := earlierCount
 		for _, node := range r.monitor.storage {
 			count, found := r.monitor.scrapeCounter(ctx, node.AdminAddress, expiredKeysCounter)
 			deletedCount, isCounted = deletedCount+count, isCounted || found

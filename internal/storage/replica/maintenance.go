@@ -13,8 +13,11 @@ import (
 const timeAdvanceInterval = 10 * time.Minute
 
 // reclamationTimeAdvanceInterval replaces timeAdvanceInterval, because rows and request records expire
-// only by replicated time. It applies when rows are due, and on a full disk, which refuses the puts that would advance that time.
+// only by replicated time, and a full disk refuses the puts that would advance it.
 const reclamationTimeAdvanceInterval = 5 * time.Second
+
+// expiryTimeAdvanceInterval replaces both while an expiry request is due, so that the sweep precedes the next call.
+const expiryTimeAdvanceInterval = time.Second
 
 // proposeMaintenance proposes a command without requests if the shard needs one. Every command advances
 // the time and the entry version, so a shard with writes in flight does not.
@@ -39,12 +42,15 @@ func (r *Replica) proposeMaintenance(current *Leadership) {
 
 // getTimeAdvanceInterval bounds how far the replicated time of an idle shard lags.
 func (r *Replica) getTimeAdvanceInterval(current *Leadership) time.Duration {
+	if r.GetShard().IsExpiryWaitingForTime(current.GetTimeMs(r.config.Peers.ReadClock())) {
+		return expiryTimeAdvanceInterval
+	}
 	for _, voter := range current.Voters {
 		if state := voter.Peer.GetState(); state.IsLive && state.Health.Space >= health.SpaceFull {
 			return reclamationTimeAdvanceInterval
 		}
 	}
-	if r.host.IsReclaimingSpace() || r.GetShard().IsExpiryWaitingForTime(current.GetTimeMs(r.config.Peers.ReadClock())) {
+	if r.host.IsReclaimingSpace() {
 		return reclamationTimeAdvanceInterval
 	}
 	return timeAdvanceInterval
