@@ -32,7 +32,10 @@ func (n *Node) newPeerSet() *peer.Set {
 // peerHost implements peer.Host without adding to the exported methods of Node.
 type peerHost struct{ *Node }
 
-func (n peerHost) ObservePeerChange() { n.replicas.TickAll() }
+func (n peerHost) ObservePeerChange() {
+	n.replicas.TickAll()
+	n.invalidations.CheckConnections()
+}
 
 func (n peerHost) SendClusterState(ctx context.Context, channel *transport.Channel) {
 	n.sendClusterState(ctx, channel)
@@ -67,8 +70,13 @@ func (n snapshotHost) HasShardData(shardID uint64) bool {
 	return member != nil && member.GetShard() != nil
 }
 
-func (n snapshotHost) CheckSpace(chunkBytes int, purpose snapshot.Purpose) error {
-	return n.checkSnapshotSpace(chunkBytes, purpose)
+func (n snapshotHost) CheckSpace(chunkBytes int, isNewReplica bool) error {
+	return n.checkSnapshotSpace(chunkBytes, isNewReplica)
+}
+
+func (n snapshotHost) MeasureRoom() (roomBytes, marginBytes int64) {
+	reserveBytes := n.disk.getBudget().reserveBytes
+	return n.readFreeBytes() - reserveBytes - int64(n.projectGrowthBytes()), reserveBytes / 2
 }
 
 func (n snapshotHost) InstallSnapshot(first *wire.SnapshotChunk, receiver *kv.SnapshotReceiver) error {
@@ -97,6 +105,8 @@ func (n *Node) newReplicaSet() *replica.Set {
 type replicaHost struct{ *Node }
 
 func (n replicaHost) GetHealth() *health.Status { return n.getHealth() }
+
+func (n replicaHost) GetCachePosition() *wire.CachePosition { return n.invalidations.GetPosition() }
 
 func (n replicaHost) CanAppend() bool { return n.canAppend() }
 
