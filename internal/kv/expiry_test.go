@@ -126,7 +126,11 @@ func TestRequestsFindEveryDeadKeyWithinADay(t *testing.T) {
 		"hset KEY a 1 b 2", "expire KEY TTL", "persist KEY", "hdel KEY a", "rpush KEY x y z", "lpop KEY", "del KEY", "set KEY v ex TTL",
 		"set KEY v", "expire KEY TTL",
 	}
-	for seed := range uint64(20) {
+	seedCount := uint64(20)
+	if testing.Short() {
+		seedCount = 4
+	}
+	for seed := range seedCount {
 		random := rand.New(rand.NewPCG(seed, 0))
 		f, keeper := newVersionedFixture(t, wire.MaxEntryVersion), newVersionedFixture(t, wire.MaxEntryVersion)
 		sweep := f.shard.NewExpirySweep()

@@ -89,8 +89,12 @@ func TestSearchOfLeaderChangesNoResult(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	f, reference := newVersionedFixture(t, wire.MaxEntryVersion), newVersionedFixture(t, wire.MaxEntryVersion)
 	var waiting []searchedWrites
+	largeCount := 1500
+	if testing.Short() {
+		largeCount = 50
+	}
 	for step := range 200 {
-		count := []int{1, 1, 5, 5, 5, 1500}[random.IntN(6)]
+		count := []int{1, 1, 5, 5, 5, largeCount}[random.IntN(6)]
 		operations := generateOperations(count, func(index int) *wire.Operation {
 			return withRequestID(newPut("user", "key", "value"), fmt.Sprint(step, "-", index))
 		})

@@ -52,8 +52,8 @@ func TestPartitionFilterChangesNoScanAndSavesBlocks(t *testing.T) {
 	plain, filtered := view{db: f.store.db}, view{db: f.store.db, cursor: storedCursor{skipsOtherHashes: true}}
 	for range 2 * partitionCount {
 		partitionKey, reverse := formatPartitionKey(random.IntN(partitionCount+50)), random.IntN(2) == 0
-		expected := f.listCommittedRows(&plain, partitionKey, reverse)
 		for range 1 + random.IntN(2) {
+			expected := f.listCommittedRows(&plain, partitionKey, reverse)
 			if actual := f.listCommittedRows(&filtered, partitionKey, reverse); fmt.Sprint(actual) != fmt.Sprint(expected) {
 				t.Fatalf("partition_key=%s reverse=%t: rows=%v, expected %v", partitionKey, reverse, actual, expected)
 			}
