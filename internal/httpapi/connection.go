@@ -109,8 +109,8 @@ func (s *Server) shouldRetire(c *connection, now time.Time) bool {
 		ratio = fleet.ConcurrencyRatio(now)
 	}
 	switch {
-	case s.connectionCount.Load() > int64(s.options.MaxConnections*3/4) && !s.limiter.HasSmallTenant(c.stream):
-		// Idle connections leave about a quarter, so none has to be closed under its client.
+	case s.connectionCount.Load()-s.handshakeCount.Load() > int64(s.options.MaxConnections*3/4) && !s.limiter.HasSmallTenant(c.stream):
+		// Idle connections leave about a quarter, so none has to be closed under its client. Handshakes give way by themselves.
 		return true
 	case s.accepts.IsDelaying(now):
 		// Its next connection would wait, and add to the others' wait.

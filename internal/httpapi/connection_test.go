@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/quota"
+	"github.com/kiwave/kvgate/internal/testing/simnet"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -109,6 +111,38 @@ func TestConnectionLimit(t *testing.T) {
 		requireBody(t, executing.readReply("PUT"), "")
 		synctest.Wait()
 		requireBody(t, f.sendRequest(putLine, ""), "")
+	})
+}
+
+// securedListener wraps its connections as TLS does.
+type securedListener struct{ net.Listener }
+
+type wrappedConn struct{ net.Conn }
+
+func (c wrappedConn) NetConn() net.Conn { return c.Conn }
+
+func (l securedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return wrappedConn{conn}, err
+}
+
+func TestWaitingHandshakesRetireNoConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := simnet.New(1)
+		listener, err := network.Host("gateway").Listen(serverAddress)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f := &fixture{t: t, host: network.Host("client"), respond: respondWith(&wire.Result{Version: 1})}
+		f.server = NewServer(f, Options{MaxConnections: 8})
+		defer f.server.Close()
+		go func() { _ = f.server.Serve(securedListener{listener}) }()
+		for range 7 {
+			f.dialServer()
+		}
+		if synctest.Wait(); f.sendRequest(putLine, "").isLastReply {
+			t.Error("the only connection in use was retired")
+		}
 	})
 }
 

@@ -83,9 +83,11 @@ var connectionShareRefusal = wire.NewRefusal(wire.CodeOverloaded, quota.RetryAft
 
 // Server serves the HTTP API.
 type Server struct {
-	executor           Executor
-	options            Options
-	limiter            *connlimit.Limiter
+	executor Executor
+	options  Options
+	limiter  *connlimit.Limiter
+	// handshakeCount is the part of connectionCount that has TLS and has sent no request yet.
+	handshakeCount     atomic.Int64
 	connectionCount    atomic.Int64
 	uploads, downloads transferSet
 	changeWaiters      quota.WaiterSet

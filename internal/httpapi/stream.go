@@ -73,7 +73,7 @@ func (s *Server) serveConnection(c *connection) {
 		readerPool.Put(c.reader)
 		s.removeConnection(c)
 	}()
-	for timeout := s.options.HeaderTimeout; c.waitForRequest(timeout); timeout = idleTimeout {
+	for hasRequest := s.waitForFirstRequest(c); hasRequest; hasRequest = c.waitForRequest(idleTimeout) {
 		e := &exchange{server: s, connection: c, startedAt: time.Now()}
 		e.serveRequest()
 		if e.isLast {
@@ -86,6 +86,14 @@ func (s *Server) serveConnection(c *connection) {
 			return
 		}
 	}
+}
+
+func (s *Server) waitForFirstRequest(c *connection) bool {
+	if _, isSecure := c.stream.(securedConn); isSecure {
+		s.handshakeCount.Add(1)
+		defer s.handshakeCount.Add(-1)
+	}
+	return c.waitForRequest(s.options.HeaderTimeout)
 }
 
 // waitForRequest reports whether the first byte of a request has arrived. A failure to set a deadline means that

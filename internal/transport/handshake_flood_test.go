@@ -81,9 +81,9 @@ func TestBacklogOfHandshakesDelaysNoNewOneAndEnds(t *testing.T) {
 		if duration := time.Since(startedAt); duration > 50*time.Millisecond {
 			t.Errorf("the newest handshake took %s, expected at most 50ms", duration)
 		}
-		time.Sleep(DefaultDialTimeout)
-		if openCount := len(slices.DeleteFunc(backlog, isClosedByServer)); openCount < 200 || openCount > 250 {
-			t.Errorf("open_count=%d, expected the 200 to 250 that have had a turn", openCount)
+		time.Sleep(maxHandshakeWait)
+		if openCount := len(slices.DeleteFunc(backlog, isClosedByServer)); openCount < 500 || openCount > 550 {
+			t.Errorf("open_count=%d, expected the 500 to 550 that have had a turn", openCount)
 		}
 	})
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// handshakeCost is the CPU time of a handshake, in microseconds.
 	handshakeCost = 500
+	// maxHandshakeWait bounds the backlog of a burst. One idle CPU serves the handshakes of a full port in that time.
+	maxHandshakeWait = 5 * time.Second
 	// maxHandshakeCount bounds the connections of one listener that are in their handshake. On the binary port, that includes the token.
 	maxHandshakeCount = 512
 	// maxWorkingHandshakeCount is slotPool.maxWorkingCount for them.
@@ -44,7 +46,7 @@ func runServerHandshake(session *tls.Conn) error {
 }
 
 // handshakeLimiter bounds the CPU time and the memory of one listener's unauthenticated connections. The remote
-// hosts take turns in scheduler, and a connection that gets none within DefaultDialTimeout is closed.
+// hosts take turns in scheduler, and a connection that gets none within maxHandshakeWait is closed.
 type handshakeLimiter struct {
 	scheduler      *quota.Scheduler
 	started, large slotPool
@@ -126,7 +128,7 @@ func (g *handshakeGuard) acquireSlots(socket net.Conn, received []byte) bool {
 func (g *handshakeGuard) waitToStart(socket net.Conn) bool {
 	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String()) // The addresses without a port share "".
 	g.started.host, g.large.host = host, host
-	isTurn, _ := g.limiter.scheduler.Wait(g.ctx, quota.Work{Tenant: host, Cost: handshakeCost, MaxWait: DefaultDialTimeout})
+	isTurn, _ := g.limiter.scheduler.Wait(g.ctx, quota.Work{Tenant: host, Cost: handshakeCost, MaxWait: maxHandshakeWait})
 	return isTurn && g.limiter.started.acquire(&g.started, func() {
 		_ = socket.Close()
 		// The reader may be in the other queue, where it would not notice.
