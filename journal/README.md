@@ -26,6 +26,8 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Levels against server-issued credits](credits.md)
 - [One ledger for calls and bytes](limits.md)
 - [One overload controller per client process](client-overload.md)
+- [Bursts whose actions differ from the usual ones](mixed-traffic.md)
+- [Connections, handshakes and refusals over HTTP](http-overhead.md)
 - [HTTP clients that do not cooperate](http-clients.md)
 - [Overload in the sidecar and in the SDK's own process](sidecar-overload.md)
 - [Actions over the Redis protocol](redis-actions.md)

@@ -1,7 +1,7 @@
 # One fair queue for the work that shedding cannot control
 
 This replaces the HTTP pauses, the pacer of large reads and the limiters of lookups and listings, which [limits.md](limits.md) describes.
-[docs/limits.md](../docs/limits.md#work-that-takes-turns) has the behaviour.
+[docs/limits.md](../docs/limits.md#work-that-takes-turns) has the behaviour. [http-overhead.md](http-overhead.md) later changed the rules for connections and proxies.
 
 ## Problem
 

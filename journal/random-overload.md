@@ -84,3 +84,28 @@ The misses fall into four groups. None was profiled.
 - **Wide or large reads** (1, 4, 5, 6, 19, 20) get other tenants refused or slowed, or are refused late.
 - **Shedding outlasts its cause** (1, 2). In seed 2, before the burst, a stall of 50 ms made the SDK shed over 95% of the actions for 0.75 s,
   while the gateways were nearly idle.
+
+## Results with prompt accepts
+
+These runs follow [http-overhead.md](http-overhead.md) and [mixed-traffic.md](mixed-traffic.md). Steal time is that of the whole machine of 32 vCPUs during the run's timeline.
+A run with tens of seconds of it says little about latency: in nine earlier runs with 136 to 496 s, the capacity of some seeds fell to 1 to 25 actions/s, and only seed 14 passed.
+
+The build before the final one closed a waiting handshake after 2 s. Its runs ended 4 to 6 s (named scenarios) or 36 s (seeds) after the burst, so "none" means no recovery within 6 s.
+The floods had 32 CPUs, and the others 16.
+
+| Scenario | Steal, s | Recovery | Others: success, p99 ratio | Goodput | Broken | Timeouts | Refusal p99, ms | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `overload-http-refusals`, capacity 533 | 1.6 | Not measured | 100%, 2.3 | 2.24 | 0 | 0 | 6.6 | Miss |
+| `overload-http-flood`, capacity 533 | 62 | Not measured | 100%, 7.3 | 1.30 | 45% | 87% | 2,146 | Miss |
+| The same with a window of 100 µs | 65 | Not measured | 100%, 4.8 | 0.97 | 44% | 90% | 2,048 | Miss |
+| `burst-tenant` | 58 | Not measured | | 0.84 | 0 | 0 | Under 10 | Invalid: lag |
+| The same with 3/4 of the tolerance | 73 | Not measured | | 0.85 | 0 | 0 | Under 10 | Miss |
+| Seed 3 | 332 | None; failures for 9 s | 28% | 0.21 | 74% | 85% | 958 | Invalid: lag |
+| Seed 4 | 168 | None | 90% | 1.23 | 0.6% | 3.6% | 2,245 | Invalid: lag |
+| Seed 14 | 165 | None | 100%, 4.1 | 1.01 | 21% | 25% | 643 | Miss |
+| Seed 18 | 107 | 0.75 s | 97% | 0.56 | 71% | 71% | 791 | Invalid: baseline |
+
+Two properties of the scenario make it stricter than its targets intend. Neither was changed.
+
+- **The baseline's generator can be the bottleneck.** With actions of one call, as in seed 2, the search finds the capacity of the generator's CPUs, and the SDK then sheds for its own process.
+- **The others' p99 has a bound of 1.5 times even where it is 3 ms.** One request of 120 calls that is ahead in a queue takes about that long.

@@ -18,7 +18,7 @@ those runs included the first failed attempt. The gateway had two threads, on fo
 - Closing the overflow whenever the queue had been in use for 1 s made the flood reconnect 7,000 times a second. Puts from the flood's own address, which had passed beside a flood of the binary port alone, then failed in 4 of 30.
 - A reserve for up to 8 handshakes per address was too small for 10 commands that started together.
 
-**What remains.** The flood still fails all 20 puts. Before the key exchange it cannot be told from a proxy's reconnecting clients, so it needs a rate limit in front of the port.
+**What remains.** [Turns by host](../http-overhead.md) did not help either. The flood still fails all 20 puts. Before the key exchange it cannot be told from a proxy's reconnecting clients, so it needs a rate limit in front of the port.
 A client at the address of slow handshakes waits up to 2 s for a slot.
 
 **Tests.** `TestSlowHandshakesDelayNoOtherHost`. Expected to fail: `TestExpectedFailureSlowHandshakesDelayTheirOwnHost` and `test/knownissues/security/check_handshake_flood.py`.

@@ -1,4 +1,4 @@
-# Shedding returns after a flood (open)
+# Shedding returns after a flood
 
 **Found by** the model-run check of the promises. All storage nodes lost power during a flood. About 2 s after it ended, they shed ordinary load for 3.5 s.
 
@@ -8,6 +8,7 @@ Pauses from 4 s on refused almost none. A server that had run for 10 s before th
 **Cause.** A server learns its usual rate only while nothing is shed. One that starts in a flood has learned about 100 of 600 actions/s, so for 4 s after the flood the ordinary load looks like a surge.
 In a surge, a short delay starts an overload.
 
-**No fix was tried.** The candidate is to take the current rate as the usual one when an overload ends. [overload-loop.md](../overload-loop.md) shows its risk: a usual rate that is too high delays the detection of the next burst, which breaks actions.
+**Fix.** A server that has been healthy for under 2 s learns its usual rates ten times faster in the last half second of an overload, when nothing is shed any more.
+Other servers do not, because a usual rate that is too high [delays the detection](../overload-loop.md) of the next burst.
 
-**Test.** `admission.TestExpectedFailurePauseAfterStartInFloodCausesRefusals`.
+**Test.** `admission.TestPauseAfterAFloodRefusesNothing`. The real run was not repeated.
