@@ -74,8 +74,75 @@ SIGKILL of a sender or the receiver during five of them. Its sorted export staye
 
 The first test of the window counted round trips for 32 MiB, and got 36 instead of about 20. The simulated socket buffers only 1 MiB, so the test now counts messages in flight.
 
+## On a quiet machine
+
+`kvbench run rebuild` with 32,000 users, which are 4.1 GB of uncompressed text and records, on 32 vCPUs. Each storage node had 4 vCPUs, and all shared one disk. An experimental
+switch replaced the rate control with a fixed rate beside requests. Each row is one run, and the baseline is the same load while the node is down.
+
+| Control, and actions/s | Idle, MB/s | Loaded, MB/s | Action p99 | Steal time |
+| --- | --- | --- | --- | --- |
+| The control above, 500 | 17 for 18 s, then 190 to 790 | 25, rising to 141 after 7 s, when the run was cut off | 16 to 27 ms per second, against 18 to 23 | 1 s |
+| 125 MB/s per sender, 500 | 156 | 243 | 1.25 times | 1 s |
+| 250 MB/s per sender, 500 | 198 | 454 | 1.30 times | 0.4 s |
+| The control above, 1,200 | 33 for 13 s, then 17 to 430 | Up to 348, and then 33 | Up to 108 ms, against 24 to 32 | 28 s |
+
+Two more runs at 1,200 had 128 and 935 s of steal time, and say nothing. **The wrong guess was that the cost per byte limited the rebuild.** The control did:
+
+- **A backlog of compactions held an idle sender at the minimum rate.** The load had left one, and sending does not add to it. It now counts only beside requests.
+- **The mean latency of requests is a late signal.** At 454 MB/s it passed its bound in 2 ticks of the whole run. At 1,200 actions/s the rate grew until p99 had tripled, and then fell to the minimum.
+- **The ramp took 7 s** to reach half of a rate that cost little.
+
+So the rate beside requests now has a bound that needs no probing: 56 MiB/s for each CPU that the process leaves idle. The transfers lower the idle share themselves, which makes the rule stable
+while they cost under 8 CPU-s per GB. The constant gives about 125 MB/s in the second row's conditions, where that rate kept p99 within 1.25 times. The rate grows by half in each window until the
+first congestion, and the latency remains as the signal for disks and links. A receiver with requests delays its answers by the same rule, because it can have eight senders.
+
+Three alternating pairs with every process on the same 4 CPUs of a busy machine, 1.5 GB and 40 actions/s. The bound cannot see the other processes there, so the p99 only compares the two.
+
+| | Before | This change alone | With twice the incoming bound, and the changes below; later, not alternated |
+| --- | --- | --- | --- |
+| Idle, MB/s | 161, 124, 316 | 209, 240, 316 | 299, 301, 316 |
+| Loaded, MB/s | 67, 97, 136 | 91, 120, 117 | 140, 104, 140 |
+| p99 over the baseline | 3.3, 3.1, 9.6 | 2.5, 2.0, 2.2 | 2.8, 2.1, 1.7 |
+
+The first version gave both directions the same bound, and the rate halved as soon as the rebuilt node had its first requests. I took that for a sender that had run out of shards, and almost
+changed the planner. Each sender's counter showed that both had slowed. The receiver now takes two senders' rates.
+
+## The limit, and why no table files are sent
+
+| For text, in uncompressed bytes | Cost | Limit |
+| --- | --- | --- |
+| Sender | 1.7 CPU-s per GB to read (`BenchmarkSnapshot`), a third of it decompression, and about 0.7 for the socket | 1.7 GB/s on 4 vCPUs |
+| Receiver | 4 to 6 CPU-s per GB on the busy machine, and 7.4 on the quiet one with all 4 vCPUs in use. Compression was 35%, building blocks 15%, checks 14%, the file 9% and the socket 6% | 540 to 1,000 MB/s on 4 vCPUs |
+| Disk | About half a byte per byte | 4 GB/s |
+| Network | One byte per byte | 1.2 GB/s at 10 Gbit/s |
+
+The receiver's CPUs are the limit. Two of its costs were waste:
+
+| Change | Share of the profile | `BenchmarkSnapshot`, three alternating runs |
+| --- | --- | --- |
+| Read the clock once per 4 KiB, not for each entry | 6% at each end | Receiver 214, 231, 206 to 221, 262, 203 MB/s; sender 564, 603, 586 to 636, 570, 594. That is within the noise |
+| Verify a record's checksum instead of decoding it | 7 to 10% | 216, 210, 175 to 224, 213, 215 MB/s, and 508,000 to 7,900 allocations |
+
+Table files would remove the compression, the blocks and the checks, and leave about 1 CPU-s per GB. They were not built, for reasons from Pebble 2.1's source:
+
+- `Ingest` gives all keys of a file one sequence number, and expects 0 in the file. Only last-level tables without pinned versions qualify. The levels above, a fifth of the bytes or more, would still be decoded.
+- Those newer keys overlap the tables, so they need a second ingestion. An installation would no longer be atomic, and a crash between the two would leave outdated rows to clean up.
+- A local file cannot be ingested in part. `CopySpan` cuts at blocks, so it keeps keys of the next shard. Only tables inside one shard could be sent, which small shards do not have.
+- The files hold expired and purged rows, which an erasure would then have to follow to the new replica.
+
+A node with 8 CPUs has twice the limit without any of that.
+
+## Repairs before moves
+
+The controller started the shards with the fewest replicas first, but only once a slot was free. Eight moves of 10 GB that share 200 MB/s keep theirs for 7 minutes. Repairs now have
+slots of their own in the controller, the sender and the receiver, and the moves beside one run at the minimum rate. Cancelling the moves would discard their copies.
+In `sim.TestRepairOvertakesMoves` the repair ends within 25 s beside a drain. Before, its learner did not exist by then.
+
+A cluster of beb1449a with 250,000 rows was rebuilt eight more times, node by node, between both builds and with SIGKILL of a sender or the receiver during seven. Its sorted export stayed the same.
+
 ## Open
 
-- Only leaders send. A follower's snapshot would need the leader to keep its log from that follower's applied index.
+- Only leaders send. Both voters' nodes lead about half of the shards, and the controller moves a leadership if one has no free slot, so followers would add no sender.
+- The bound counts only the process's own CPU time, so it is too high on a machine that other programs keep busy.
 - A restart of either node, or a longer outage of the link, starts the shard's transfer again.
 - A snapshot reads through the block cache. Pebble's iterators have no option to bypass it.

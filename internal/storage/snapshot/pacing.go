@@ -15,9 +15,11 @@ const (
 	maxYieldBytesPerSecond, yieldDivisor = 16 << 20, 8
 	// rateGrowth is the factor per latencyWindow after a repair's first congestion. It doubles the rate in 3 s.
 	rateGrowth = 1.125
-	// bytesPerIdleCPU bounds each direction beside foreground traffic, in bytes per second. Sending that takes about a sixth
+	// bytesPerIdleCPU bounds the outgoing rate beside foreground traffic, in bytes per second. That takes about a sixth
 	// of the CPU. The mean latency shows a lack of CPU only after the tail has doubled (journal/repair-speed.md).
 	bytesPerIdleCPU = 56 << 20
+	// incomingRateFactor lets a node receive from both other voters of its shards at their full rates.
+	incomingRateFactor = 2
 	// The rate stays within maxRateHeadroom times the recent throughput, or halving it would not slow the transfers.
 	// throughputDecay is the factor per latencyWindow with which a peak of that throughput is forgotten.
 	maxRateHeadroom, throughputDecay = 1.5, 0.9
@@ -76,7 +78,7 @@ func (p *ratePacer) observeIdleCPUs(idleCount float64, hasForeground bool) {
 	if hasForeground {
 		p.cpuRate = rate.Limit(max(idleCount*bytesPerIdleCPU, maxYieldBytesPerSecond))
 	}
-	p.incomingLimiter.SetLimit(p.cpuRate)
+	p.incomingLimiter.SetLimit(min(incomingRateFactor*p.cpuRate, rate.Inf))
 }
 
 // updateRate runs once per latencyWindow. With foreground traffic, a repair starts at the minimum rate.

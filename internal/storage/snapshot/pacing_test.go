@@ -107,7 +107,7 @@ func TestSnapshotRateFollowsTheIdleCPUs(t *testing.T) {
 			pacer.observeIdleCPUs(4-foregroundCPUCount-2.5e-9*bytesPerSecond, true)
 			pacer.updateRate(now, true, true)
 		}
-		for _, limit := range []rate.Limit{pacer.limiter.Limit(), pacer.incomingLimiter.Limit()} {
+		for _, limit := range []rate.Limit{pacer.limiter.Limit(), pacer.incomingLimiter.Limit() / incomingRateFactor} {
 			if limit < lower || limit > upper {
 				t.Fatalf("rate=%v after window_count=%d, expected %v to %v", limit, windowCount, lower, upper)
 			}
