@@ -22,6 +22,7 @@ The least is for actions that share no frame: 12 stages, 122 frames and 6 log en
 | Context switches | 36; 4 | 87; 7 | 237; 19 | 12, 42, 95 |
 | Allocated at saturation | | 530 objects, 65 KB | 1,030 objects, 235 KB | 45 KB of log entries |
 
+The allocation figures are sampled. Exact counters at 150 actions/s gave 820 objects and 76 KB for gateways, and 2,700 and 287 KB for storage.
 The unloaded column of storage includes its idle work. Sends are at the protocol's minimum, and the other system calls are four times theirs, but each of those takes about 1 µs.
 At saturation the allocator has 7% of all samples, the pools 3%, copies 3% and Go's scheduler 6%. No function outside the kernel has more than 3%.
 
@@ -105,9 +106,24 @@ Faulting them in ahead of use, as a storage node does, raised the peak in `TestG
 A storage node aimed for a collection every 2 s, so less allocation would not have made them rarer. It now uses its whole headroom from about 13 MB/s on. That was not timed by itself.
 The generator was thought to collect ten times a second, but it had a ballast. The same policy now replaces that.
 
+## Removing tables
+
+The worst windows of [the long run](background-work.md#seven-minutes) overlapped removals of tables. The file system is mounted with `discard`, so an `unlink` keeps the disk busy until
+all its blocks are free. One thread synced 8 KiB every 0.5 ms while another removed 64 MiB, eight times on a shared machine. The figures are each period's slowest sync.
+
+| Period | Its length, ms | Slowest sync, ms |
+| --- | --- | --- |
+| No removal | 200 | 5 to 9 |
+| `unlink` | 15 to 35 | 10 to 28 |
+| Truncating the unlinked file by 2 MiB every 5 ms | 210 to 260 | 5 to 8 six times, 16 and 19 |
+
+A compaction of level 0 removes ten times as much, one file after another. The engine now truncates in steps, and pauses three times as long as each step took. It leaves a table that a checkpoint links to.
+Pebble's own pacing was not used, because it spaces whole files. **No long run has shown yet that this removes those windows.**
+
 ## Not built
 
 - **Pooling the remaining allocations.** No site is above 0.5% of the samples, and a pool costs about as much as the allocator, since both touch cold memory.
+  One slab for a response's evidence removed 11% of a gateway's objects but only 2% of its bytes, and was not kept.
 - **The gateway's clock in place of the probe,** if it is in another zone and agrees with the leader's. It could gain two thirds of the bound above. But a TTL would then depend on the zone
   label of a gateway being true, and gateways often share machines with storage nodes.
 - **One connection for appends and acknowledgements, and fewer probes.** [fewer-frames.md](fewer-frames.md#probes-and-acknowledgements) has the reasons, and sharing a write gained nothing above.
