@@ -59,9 +59,16 @@ func TestPartitionFilterChangesNoScanAndSavesBlocks(t *testing.T) {
 			}
 		}
 	}
+	// Compactions vary the number of levels, but a partition without rows needs no block of any.
+	plain.cursor.iterator.ResetStats()
+	filtered.cursor.filtered.iterator.ResetStats()
+	for index := range partitionCount {
+		f.listCommittedRows(&plain, formatPartitionKey(partitionCount+index), false)
+		f.listCommittedRows(&filtered, formatPartitionKey(partitionCount+index), false)
+	}
 	plainBytes := plain.cursor.iterator.Stats().InternalStats.BlockBytes
 	filteredBytes := filtered.cursor.filtered.iterator.Stats().InternalStats.BlockBytes
-	if requireNoError(t, filtered.closeIterator(plain.closeIterator(nil))); filteredBytes > plainBytes*2/3 {
-		t.Errorf("block_bytes=%d, expected at most two thirds of the %d without the filter", filteredBytes, plainBytes)
+	if requireNoError(t, filtered.closeIterator(plain.closeIterator(nil))); filteredBytes > plainBytes/2 {
+		t.Errorf("block_bytes=%d, expected at most half of the %d without the filter", filteredBytes, plainBytes)
 	}
 }
