@@ -114,3 +114,17 @@ was allowed the whole timeout, and hardly anything was shed. Gateways already lo
 **That still misses 1%.** In those two runs the actions of the burst's first 3 s broke. A traced run on a contended host broke 50%: the node's stage count was 25 when shedding began, because
 the burst's actions had not sent their later requests yet, and a usual delay of 9 ms then kept the target at 21 ms. Freezing the count during a surge, and a target from each
 request's remaining time, were not tried.
+
+## The CPU time of a stage
+
+On a nearly idle cluster, a chat action of 12 stages cost 3.4 ms in the Python backend or 4.5 ms in Node, 2.1 to 2.4 ms in the sidecar, 1.7 ms in the gateways and 4.8 to 5.0 ms in storage (`TestMeasureBackends` at 80 actions/s, one run).
+In the sidecar, the scheduler took 31% of that, writes to sockets 19%, and parsing and dispatch 10%. Running an action's last segment on the session's goroutine would save one hand-off, but would delay the next action of a shared connection, so it was not built.
+
+The packages alone, with 8 concurrent callers, in CPU ms per action and alternating runs on shared cores:
+
+| Package | Change | Before | After |
+| --- | --- | --- | --- |
+| Node | One write and one ioredis `Command` for a stage. A `writev` of 31 strings, and the `Command` objects, took about half of the time | 2.89, 2.74, 2.99 | 2.23, 2.21, 2.19 |
+| Python | Replies that hiredis has already received skip `read_response` | 2.10 to 3.14, median 2.42 of 9 | 1.85 to 2.67, median 2.21 |
+
+What remains in Python is spread over the objects of each call, redis-py's pool and the event loop, with no function above 7%. A command that returns a stage's replies as one array would save about as much again, but a new package would then need a new sidecar.
