@@ -256,9 +256,12 @@ func (e *execution) reply(response *wire.Response) {
 			controller.ObserveDelay(now, resource, now.Sub(e.call.ReceivedAt)-time.Duration(e.invalidationWait.Load()))
 		}
 		e.node.metrics.latency.Observe(now.Sub(e.call.ReceivedAt).Seconds())
-		if e.call.Method == wire.Method_METHOD_RESTORE {
+		switch e.call.Method {
+		case wire.Method_METHOD_RESTORE:
 			e.paceRestore(now, response)
-		} else {
+		case wire.Method_METHOD_READ_CHANGE_LOG:
+			e.node.backups.recordRead(e.request)
+		default:
 			e.node.snapshots.ObserveRequest(now.Sub(e.call.ReceivedAt) - e.pacedFor)
 		}
 		e.chargeResponse(now)
@@ -275,7 +278,7 @@ func (e *execution) reply(response *wire.Response) {
 		response.Load.FleetMeanConcurrency = e.node.gateways.load.exchangeReport(now, report, len(e.node.gateways.list.load().GetAddresses()))
 	}
 	if e.fills != nil && response.Failure == nil {
-		response.CacheReport = e.node.completeCacheReport(&e.fills.CacheReport, e.request)
+		response.CacheReport = e.node.completeCacheReport(e.fills, e.request)
 	}
 	e.call.Reply(response)
 	e.memory.charge.Release()
