@@ -128,3 +128,35 @@ The packages alone, with 8 concurrent callers, in CPU ms per action and alternat
 | Python | Replies that hiredis has already received skip `read_response` | 2.10 to 3.14, median 2.42 of 9 | 1.85 to 2.67, median 2.21 |
 
 What remains in Python is spread over the objects of each call, redis-py's pool and the event loop, with no function above 7%. A command that returns a stage's replies as one array would save about as much again, but a new package would then need a new sidecar.
+
+## Shared frames, and a limit for small clusters
+
+On four cores, `overload-redis-actions` kept a p50 of 1.2 to 1.9 s for a minute after its burst, with nothing refused. A slower round lets more keys change before the next, so ordered reads need more rounds, which slows them
+further. The sidecar let that last, because 128 pipelines may always wait, and at 40 actions/s those take longer than their deadline.
+
+Two changes followed. Admitted actions with the default priority now share frames, which reverses the first row of [the table above](#the-sidecar) for every request but an action's first. Their cost per call then falls as the
+queue grows. And the part of a named action's wait beyond an eighth of the timeout counts from 8 waiting pipelines on.
+
+The runs had a burst of 10 s and 3 gateways, on four cores of a machine whose other load varied, so only the rows of one group are comparable. The goodput is relative to the given rate, not to a searched capacity.
+
+| Rate | Variant | Goodput | Broken | Timeouts | Recovery, s |
+| --- | --- | --- | --- | --- | --- |
+| 45 | Neither | 0.62 | 37% | 7.6% | 1.25 |
+| | Shared frames alone | 0.08 | 95% | 32% | 3 |
+| | Shared frames, and the whole wait counts | 1.06 | 0 | 0 | 0.25 |
+| 45, load average 75 | Both; the baseline was overloaded already | 0.27 | 61% | 8.7% | None |
+| 35, load average 60 | beb1449a | 1.05; 1.11 | 30%; 31% | 9%; 10% | 0.75; 1 |
+| | Both | 0.85; 0.79 | 6.6%; 0 | 1.2%; 0 | 0.75; 0.5 |
+| 35 | The limit alone | 1.65; 1.17; 1.21 | 0 | 0 | 0.5; 8; 0.5 |
+| | Both | 1.98; 2.07; 1.76 | 0; 0.14%; 0 | 0; 0.06%; 0 | 0.25; 0.5; 6.25 |
+
+- **Shared frames need the limit.** The likely reason is that storage nodes then no longer see how many requests an action makes, which lowered their own limit.
+- **Counting the whole wait was wrong,** although it was best on four cores. On 32 quiet vCPUs at `--rate 632`, with under 1 s of steal time, it refused a quarter to two thirds of the baseline in all three runs, with a goodput of 0.20, 0.42 and 0.37.
+  A pipeline takes over 100 ms there at its usual load. `TestSlowNamedActionsAreNotShedWithoutQueue` has that case. The final rule has not run on 32 vCPUs.
+- **The unnamed scenarios missed on that host,** in one run each. Their baselines had a p50 of 0.3 to 0.7 s, so the given rates probably exceeded its capacity. beb1449a did not run beside them, so a regression is not excluded.
+
+| Scenario | Goodput | Broken | Timeouts | Refusal p99, ms | Recovery, s |
+| --- | --- | --- | --- | --- | --- |
+| `overload-redis --rate 632` | 0.72 | 3.5% | 0.4% | 31 | None: the baseline had refusals |
+| `overload-redis-pooled --rate 632` | 0.74 | 2.2% | 0 | 29 | 0.25 |
+| `overload-starved-sidecar --rate 400` | 0.56 | 20% | 2.3% | 65 | 0.25 |
