@@ -60,3 +60,63 @@ fill, but each would have another one, and a pipeline would take up to four roun
 in such a pipeline.
 
 A review found that the gateway answered the stamp of a `WATCH` with an error instead of a miss, if the same program also read a cached row.
+
+## Measurements
+
+**Frames per action** at 40 actions a second, where few frames merge. One gateway, 110 s of warm-up, and 99% hits:
+`kvbench run steady --workload chat-declared --storage 24 --gateways 1 --rate 40 --users 300 --warmup 110s`.
+
+| Workload | Before, 3 nodes | Before, 24 | Now, 3 | Now, 24 | Target |
+| --- | --- | --- | --- | --- | --- |
+| `chat-declared` | 101 to 104 | 171 | 85 | 85 | 90 |
+| `service-declared` | 140 to 152 | 296 | 161 | 167 | 200 |
+
+`service-declared` takes 6.6 to 6.8 frames per client request, and the number of those depends on how the SDK merges calls: 24 here, and 22 to 23 on a busier machine, which gave 150 to 154
+frames. So this shows no gain for it on 3 nodes.
+
+**Saturated**, on one 32-vCPU machine with 4 gateways, 1,000 users and 200 outstanding actions. Both sides are the same code with the shard key, without and with `cached_prefixes`.
+The figures are medians and ranges of three alternating runs of 5 s. The vCPUs waited for the host for 3 to 11% of their CPU time.
+
+| Workload, nodes | Actions/s without | With | Server µs per call without | With | Frames without | With | Hits |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `chat-declared`, 3 | 4,081 (2,838 to 4,355) | 4,248 (4,116 to 4,632) | 14.4 (14.2 to 16.2) | 13.6 (13.4 to 13.7) | 86 | 74 | 99% |
+| `chat-declared`, 24 | 2,865 (2,269 to 3,133) | 3,574 (3,527 to 3,708) | 23.7 (22.6 to 27.7) | 18.8 (18.2 to 19.4) | 167 | 83 | 99% |
+| `service-declared`, 24 | 2,211 (2,046 to 2,283) | 2,521 (2,422 to 2,584) | 27.2 (27.1 to 28.7) | 23.5 (22.9 to 23.7) | 244 | 148 | 98% |
+
+**Without prefixes**, `chat` took 92 frames before and after the cache's first commits. Its CPU per call was 14.17 µs (14.07 to 14.17) before and 14.30 (14.28 to 14.45) after,
+and its actions a second 4,140 (4,081 to 4,165) and 4,033 (4,029 to 4,091). So it may cost 1 to 3%. The later build always ran second, and nobody has profiled the difference.
+
+**Disturbances** on that machine, with 6 nodes and about 3,000 actions a second, which is 70% of what saturates 3 nodes. No action failed in three runs.
+The figures are the action p99 of the worst half second, which is otherwise 26 to 56 ms.
+
+| Event | Without prefixes | With |
+| --- | --- | --- |
+| Every cache is emptied by removing a prefix | | 33 to 50 ms |
+| One of 4 gateways is paused for 2 s | 51 to 60 ms | 49 to 56 ms |
+| One storage node is paused for 2 s | 206 to 262 ms | 213 to 252 ms |
+
+A hot set of 10,000 keys refills quickly through 4 gateways. This says little about the loss of 600 caches at full load, which was not measured.
+
+**700 writes a second** to 10,000 shared keys that are read and written with one Zipf distribution, in the simulation's virtual time:
+`go test ./internal/testing/sim -run SharedWrites -v -cache.gateways=200 -cache.storage=12 -cache.duration=5s`. Every read's version is checked.
+
+| Gateways | Nodes | Hits | With a paused node and gateway | Read stage p99 | Write p50 | Write p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6 | 4 | 91% | 91% | 3.3 ms | 7.4 ms | 9.6 ms |
+| 200 | 12 | 91% | 91% | 3.7 ms | 7.1 ms | 8.7 ms |
+| 6 | 120 | 90% | 89% | 3.3 ms | 9.0 ms | 11.8 ms |
+
+On a busy real machine, a Redis `SET` took 8.4 ms in a cached partition and 4.7 ms in another.
+
+## Checks, and what they found
+
+`test/model/gatewaycache` has the model, and a counterexample for the removal of each rule. `make simulate CACHE=true` changes the prefixes and audits the
+caches during all faults, and `test/mutation` plants bugs for it and for the directed tests. `kvbench run faults` on `service-declared` passed 72 faults with 1.09 million checked operations.
+
+- **The follower that a leader asks did not count.** In a stage with a write, the leader confirms its own term, so the gateway saw one node and added an empty request.
+  The confirmation now carries the follower's position, which took `chat-declared` from 91 to 93 frames to 85.
+- **Dropped flows refused writes for 6 s.** The log has its own connections, mostly idle, and each found the drop only on its next use: first an append, then its relay, then the
+  pushes of a new leader. A change of any peer's state now checks all of them.
+- **Two node losses 1.2 s apart blocked cached writes for good,** although the shard had been repaired in between. The second node had not acknowledged the removal of their pair.
+  Four failed pushes now remove a node's pairs, which takes about 30 ms from the first push to a stopped process. Closer losses still block, because the two nodes
+  might only be cut off, together with a gateway that validates at them.
