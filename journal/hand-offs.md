@@ -78,16 +78,32 @@ Six runs on a contended host, with 61 to 266 s of steal time each. The standard 
 | Six proposals in flight instead of two | -3.6 | -3.4 | +1.4 | +2.7 | Kept, with four |
 | The hedge delay follows the tail of the latency | +0.9 | +1.8 | +0.9 | -2.3 | Kept |
 | No hedges | -1.5 | -1.9 | +1.7 | -2.0 | The bound for that |
-| Twelve yields instead of three | -3.6 | -4.8 | -0.6 | +1.1 | 11% more gateway CPU at the moderate load |
+| Twelve yields instead of three | -3.6 | -4.8 | -0.6 | +1.1 | Not kept: 11% more gateway CPU at the moderate load |
 | At most 2 busy loops in a gateway and 3 in a storage node | +1.8 | +2.2 | -1.3 | -3.3 | Rejected, although gateways used 8% less CPU |
 | A kernel time slice of 0.1 ms during a sync | +3.1 | +1.4 | +0.5 | +0.2 | Worse |
 | Background work never yields | +10.3 | +11.4 | -0.7 | -1.2 | Worse |
-| Fewer scheduler slots in all three roles | | | +4.1 | +0.7 | Divided by role below |
+| Fewer scheduler slots in all three roles | | | +4.1 | +0.7 | Not kept: it caps each role, and was measured only while the host withheld CPU |
 
 **Background slices do not slow saturated `chat`.** Their yields have no effect there, and in the one pair of whole runs without steal time that build served 1.41M calls/s and beb1449a 1.37M.
 The other pairs had 1.25M against 0.88M and 1.09M against 1.14M, with unequal steal time.
 
 **The hedge delay** in the switch was a quantile of the last thousands of reads. A quiet connection would have kept the value of an overload for minutes, so the kept version decays with time.
+
+## Third series
+
+These ran on 4 vCPUs of a busy machine, with 2 scheduler slots per node, for 4 minutes at 300 actions/s. The standard errors are 1.7, 2.0 and 0.5.
+
+| Switch | p50 | p98 | Storage CPU | Verdict |
+| --- | ---: | ---: | ---: | --- |
+| A clock probe starts its round beside one in flight | -2.6 | +0.2 | +0.2 | Kept |
+| It asks both voters at once | -3.6 | -2.5 | -0.7 | Not kept: about 5 more frames, for about two standard errors |
+| Background slices of 60 µs instead of 250 | -1.3 | 0.0 | +0.1 | No gain |
+| Twelve yields in storage nodes only | -0.9 | -0.5 | +3.2 | Worse |
+| Four proposals in flight instead of two | -0.2 | -1.1 | -0.2 | No effect at this rate |
+| The writer and the workers send at once | -3.4 | -1.6 | 0.0 | As above |
+| The leader applies on the loop | -5.8 | -6.1 | -2.1 | Not kept. It gained nothing with 4 slots, and an apply can wait for the disk |
+
+A run that was overloaded instead had +4.4 on p50 for batches of 0.1 ms instead of 1, and +1.6 for a loop that gives up its slot after waking a goroutine.
 
 ## Whole builds
 

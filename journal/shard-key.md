@@ -71,7 +71,22 @@ The builds alternated. No run had a wrong answer.
 | Median server µs per call | | 28.7 | 29.7 | 24.3 | 37.2 | 36.9 | 31.9 |
 
 By the medians the shard key alone gains 18% on `chat` and 11% on `service`, and the undeclared workloads stay within the previous release's range or above it.
-That is less than the prototype's 42% on 16 cores, although the frames fall as much (29% against 27%). I did not profile the difference.
+That is less than the prototype's 42% on 16 cores, although the frames fall as much (29% against 27%).
+
+A later profile had 12 storage nodes and 6 gateways, saturated on 4 vCPUs, and no gateway cache. The figures are µs per call, from one run of `chat` and one with the shard key.
+
+| | 4 shards per node | 34 shards per node |
+| --- | --- | --- |
+| Frames per action | 193, 151 | 190, 150 |
+| Storage: Raft and its log | 4.6, 3.6 | 4.4, 3.5 |
+| Storage: sockets and scheduling | 6.0, 5.1 | 5.3, 4.3 |
+| Storage: requests, reads and applying | 6.4, 6.2 | 6.2, 6.0 |
+| Storage: heartbeats, ticks and first use of memory | 4.6, 3.5 | 4.8, 2.1 |
+| Gateways | 6.5, 6.5 | 5.8, 5.8 |
+| SDK and generator | 3.0, 3.2 | 2.7, 3.1 |
+
+Only the first two cost rows follow the frames, and they are a third of the total. A gateway gains nothing, although it sends fewer frames. The fixed costs of the fourth row shrink with
+any gain, and their share grows with fewer cores. That may be part of the prototype's figure, whose baseline also ranged from 273 to 410 thousand calls/s.
 
 ## Faults
 
