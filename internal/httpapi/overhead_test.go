@@ -152,7 +152,12 @@ func TestRefusalsAreImmediateWhileTheCPUHasRoom(t *testing.T) {
 func TestSharedProxyServesItsOtherTenants(t *testing.T) {
 	for hasServedOthers, maxDuration := range map[bool]time.Duration{true: 5 * time.Millisecond, false: testHint / 4} {
 		synctest.Test(t, func(t *testing.T) {
-			f, _ := startRefusing(t, Options{})
+			// A new connection has served no other tenant, so only the higher bound holds while connections are retired.
+			options := Options{}
+			if !hasServedOthers {
+				options.MaxConnectionRequests = 200
+			}
+			f, _ := startRefusing(t, options)
 			proxy := &httputil.ReverseProxy{Transport: f.newTransport(4), Rewrite: func(*httputil.ProxyRequest) {}}
 			send := func(tenant string) { proxy.ServeHTTP(httptest.NewRecorder(), newTenantGet(tenant)) }
 			if hasServedOthers {
