@@ -40,3 +40,10 @@ so clocks that are ahead cannot end the log early.
 ## Checks
 
 With `FEED=true`, each seed of the simulation runs two workers and a duplicate, kills them at random, and compares three restores at random times with the history and with the times of its acknowledgements.
+72 seeds passed, and test/mutation plants 4 bugs for that check and 5 for directed tests. The check first demanded every change with a commit time up to the restore's. One that is still in flight when the log
+resolves that time may be absent, since it is acknowledged later.
+
+## Measurements
+
+On 4 shared cores, with 8,000 puts/s, the exported lag was 11 to 18 s, which includes the 10 s until the next read reports it. The worker took 4 CPU-seconds and 150 MB for 400,000 changes in 65 MB of files.
+Their restore took 5.6 s and 1 GB of memory. No larger size has been run.
