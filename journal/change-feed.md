@@ -79,7 +79,8 @@ The consumer kept up with 50,000 changes/s, with a lag p99 of 0.3 to 1.9 s. The 
 | 10,000 viewers and 1,000 writes/s to them | 53, 146 | 16, 161 | 15, 59 |
 | Their delay, p50 and p99, ms | 1.8, 134 | 1.1, 5.9 | 1.0, 283 |
 
-The viewers run in the load generator's process, so their start also delays the generator.
+The viewers run in the load generator's process, so their start also delays the generator. On 4 cores beside 60 actions/s, two runs had a p50 of 0.8 ms and a p99 of 6 ms.
+The cause of the two high p99s above is not known.
 
 Three nodes on a tmpfs of 600 MiB, with overwrites of 64 KiB that do not fill it without the feed, refused puts intermittently for 23 s. Each moment of free space restarted the 15 s that consumers get
 to finish. Now only a disk that is no longer low does, and the refusals last 16 s. Deleting at once would end them sooner, but a passing shortage would then put a gap in every continuous backup.

@@ -30,6 +30,7 @@ applied when a row is emitted. Applying them at once would cost a pass over a ha
 The feed hides a partition's changes once it is purged, so a log that lags by 10 s can lack them. A restore to a time before the purge would then return an older state without an error.
 Copying the hidden changes would break the promise that no new backup has purged data. So a purge erases the partition from every restore. A hidden change reaches the log without its key
 and mutations, with redacted request records and with the purge's version, and the worker writes that erasure before the index.
+At first a restore only listed the erasures, so it returned purged rows if one of those files was lost. The last index now names the latest file, and each file its predecessor.
 
 ## Clocks
 
@@ -40,7 +41,7 @@ so clocks that are ahead cannot end the log early.
 ## Checks
 
 With `FEED=true`, each seed of the simulation runs two workers and a duplicate, kills them at random, and compares three restores at random times with the history and with the times of its acknowledgements.
-72 seeds passed, and test/mutation plants 4 bugs for that check and 5 for directed tests. The check first demanded every change with a commit time up to the restore's. One that is still in flight when the log
+The check passed on 119 seeds with 349 restores, and test/mutation plants 4 bugs for that check and 5 for directed tests. The check first demanded every change with a commit time up to the restore's. One that is still in flight when the log
 resolves that time may be absent, since it is acknowledged later.
 
 ## Measurements

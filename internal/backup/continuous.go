@@ -136,10 +136,12 @@ func (c *continuation) claimLocation(ctx context.Context, cluster *Cluster, stor
 }
 
 func (c *continuation) loadStream(ctx context.Context) error {
-	if err := c.writer.loadTail(ctx); err != nil {
+	tail, err := c.writer.readTail(ctx)
+	if err != nil {
 		return err
 	}
-	c.tail.Store(c.writer.tail)
+	c.writer.tail = tail
+	c.tail.Store(tail)
 	bases, err := c.writer.readBases(ctx)
 	if len(bases) > 0 {
 		c.base.Store(bases[len(bases)-1])

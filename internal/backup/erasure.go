@@ -35,6 +35,8 @@ type erasure struct {
 
 type erasureFile struct {
 	Erasures []erasure `json:"erasures"`
+	// PreviousName is that of the stream's file before this one, or empty.
+	PreviousName string `json:"previous_name,omitempty"`
 	versioned
 }
 
@@ -61,31 +63,52 @@ func newErasuresName(sequence uint64) string {
 	return fmt.Sprintf("%s/%s-%s%s", erasureDirectory, formatSequence(sequence), rand.Text(), indexSuffix)
 }
 
-func (s erasureSet) writeFile(ctx context.Context, store objectstore.Store, name string) error {
-	file := &erasureFile{versioned: versioned{formatVersion}}
+func (s erasureSet) writeFile(ctx context.Context, store objectstore.Store, name, previousName string) error {
+	file := &erasureFile{PreviousName: previousName, versioned: versioned{formatVersion}}
 	for partition, version := range s {
 		file.Erasures = append(file.Erasures, erasure{partition, version})
 	}
 	return writeDocument(ctx, store, name, file)
 }
 
-// readFiles adds the erasures of a stream, or of the root of a location.
-func (s erasureSet) readFiles(ctx context.Context, store objectstore.Store, parallelism int) error {
+// readStream adds the erasures of source. It fails if one after the index with firstSequence is missing, since a restore would then
+// return purged rows.
+func (s erasureSet) readStream(ctx context.Context, source *stream, firstSequence uint64, parallelism int) error {
+	tail, err := source.readTail(ctx)
+	if err != nil {
+		return err
+	}
+	previousNames, err := s.readFiles(ctx, source.store, parallelism)
+	for name := tail.ErasuresName; err == nil && parseSequence(erasureDirectory, name) > firstSequence; {
+		previousName, isRead := previousNames[name]
+		if !isRead {
+			return newDamageError(source.store, name, "the file is missing")
+		}
+		delete(previousNames, name)
+		name = previousName
+	}
+	return err
+}
+
+// readFiles adds the erasures of a stream, or of the root of a location. It returns the PreviousName of each file.
+func (s erasureSet) readFiles(ctx context.Context, store objectstore.Store, parallelism int) (map[string]string, error) {
 	var names []string
 	for object, err := range store.List(ctx, erasureDirectory) {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if strings.HasSuffix(object.Name, indexSuffix) {
 			names = append(names, object.Name)
 		}
 	}
 	var mutex sync.Mutex
-	return runConcurrently(ctx, len(names), parallelism, func(ctx context.Context, index int) error {
+	previousNames := map[string]string{}
+	return previousNames, runConcurrently(ctx, len(names), parallelism, func(ctx context.Context, index int) error {
 		var file erasureFile
 		err := readDocument(ctx, store, names[index], &file)
 		mutex.Lock()
 		defer mutex.Unlock()
+		previousNames[names[index]] = file.PreviousName
 		for _, read := range file.Erasures {
 			s.addErasure(read.erasedPartition, read.Version)
 		}
@@ -99,5 +122,5 @@ func (c *Continuous) Erase(ctx context.Context, partitionKey []byte) error {
 		return fmt.Errorf("%w: the partition key is %d bytes, expected 1 to %d", ErrInvalidOptions, len(partitionKey), wire.MaxKeyBytes)
 	}
 	partition := newErasedPartition(c.header.ShardKey.HashPartition(partitionKey), partitionKey)
-	return erasureSet{partition: math.MaxUint64}.writeFile(ctx, c.store, newErasuresName(0))
+	return erasureSet{partition: math.MaxUint64}.writeFile(ctx, c.store, newErasuresName(0), "")
 }

@@ -39,16 +39,6 @@ type logRound struct {
 	erasures  erasureSet
 }
 
-func (w *logWriter) loadTail(ctx context.Context) error {
-	sequences, err := w.listDocuments(ctx, logDirectory)
-	if err != nil || len(sequences) == 0 {
-		w.tail = &logIndex{}
-		return err
-	}
-	w.tail, err = w.readIndex(ctx, sequences[len(sequences)-1])
-	return err
-}
-
 // copyChanges adds the writes that were acknowledged before the call to the log. With startsHistory it skips them instead.
 func (w *logWriter) copyChanges(ctx context.Context, report *wire.BackupReport, startsHistory bool) (err error) {
 	round := &logRound{logWriter: w, report: report, historyStart: w.tail.HistoryStart, erasures: erasureSet{}}
@@ -164,11 +154,11 @@ func (r *logRound) writeIndex(ctx context.Context, resolvedTimeMs uint64) error 
 	index := &logIndex{
 		BackupID: r.backupID, Sequence: r.tail.Sequence + 1, HistoryStart: r.historyStart, Cursor: cursor.Encode(),
 		ResolvedTimeMs: max(resolvedTimeMs, r.tail.ResolvedTimeMs), WrittenTimeMs: uint64(time.Now().UnixMilli()),
-		versioned: versioned{formatVersion},
+		ErasuresName: r.tail.ErasuresName, versioned: versioned{formatVersion},
 	}
 	if len(r.erasures) > 0 {
 		index.ErasuresName = newErasuresName(index.Sequence)
-		if err := r.erasures.writeFile(ctx, r.store, index.ErasuresName); err != nil {
+		if err := r.erasures.writeFile(ctx, r.store, index.ErasuresName, r.tail.ErasuresName); err != nil {
 			return err
 		}
 	}

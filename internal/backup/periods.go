@@ -83,7 +83,8 @@ func (s *stream) listPeriods(ctx context.Context) (periods []Period, err error) 
 
 // Verify reads and checks every file that a restore of worker's share can need. Its error joins those of each stream.
 func (c *Continuous) Verify(ctx context.Context, worker Worker, parallelism int, progress *Progress) error {
-	errs := []error{erasureSet{}.readFiles(ctx, c.store, parallelism)}
+	_, err := erasureSet{}.readFiles(ctx, c.store, parallelism)
+	errs := []error{err}
 	for _, verified := range selectShare(worker, c.listStreams()) {
 		errs = append(errs, verified.verify(ctx, parallelism, progress))
 	}
@@ -98,7 +99,7 @@ func (s *stream) verify(ctx context.Context, parallelism int, progress *Progress
 	if len(bases) == 0 {
 		return fmt.Errorf("worker %s has not finished a base in %s", s.worker, s.store.FormatPath(""))
 	}
-	errs := []error{erasureSet{}.readFiles(ctx, s.store, parallelism)}
+	errs := []error{erasureSet{}.readStream(ctx, s, bases[0].Sequence, parallelism)}
 	for _, base := range bases {
 		_, indexErr := s.readIndex(ctx, base.Sequence)
 		reader, err := s.openBaseReader(base)
@@ -114,9 +115,6 @@ func (s *stream) verify(ctx context.Context, parallelism int, progress *Progress
 		last := slices.Max(append(sequences, bases[len(bases)-1].Sequence))
 		err = s.visitLog(ctx, bases[0].Sequence+1, last, parallelism, progress, func(index *logIndex, _ []*wire.LoggedChange) error {
 			_, err := s.parsePositions(index)
-			if err == nil && index.ErasuresName != "" {
-				err = readDocument(ctx, s.store, index.ErasuresName, &erasureFile{})
-			}
 			return err
 		})
 	}

@@ -80,10 +80,13 @@ func (c *Continuous) OpenAt(ctx context.Context, at time.Time, parallelism int) 
 func (p *pointInTime) planStreams(ctx context.Context, parallelism int) error {
 	streams := p.location.listStreams()
 	p.streams = make([]*streamPlan, len(streams))
-	for {
+	for isFirstAttempt := true; ; isFirstAttempt = false {
 		err := runConcurrently(ctx, len(streams), parallelism, func(ctx context.Context, index int) (err error) {
 			if p.streams[index] == nil {
 				p.streams[index], err = streams[index].planRestore(ctx, p.timeMs)
+			}
+			if p.streams[index] == nil && err == nil && isFirstAttempt {
+				err = streams[index].checkSequences(ctx)
 			}
 			return err
 		})
@@ -148,7 +151,7 @@ func findPart(parts []*part, hash uint64) *part {
 
 // loadChanges verifies the logs of parts, which are in order, and stores their effects. It precedes readPart for those.
 func (p *pointInTime) loadChanges(ctx context.Context, parts []*part, parallelism int, progress *Progress) (err error) {
-	if err := p.erasures.readFiles(ctx, p.location.store, parallelism); err != nil {
+	if _, err := p.erasures.readFiles(ctx, p.location.store, parallelism); err != nil {
 		return err
 	}
 	if p.effects, err = openEffectStore(p.location.header.NamespaceID); err != nil {
@@ -161,7 +164,7 @@ func (p *pointInTime) loadChanges(ctx context.Context, parts []*part, parallelis
 		if plan.reader, err = plan.openBaseReader(plan.base); err != nil {
 			return err
 		}
-		if err := p.erasures.readFiles(ctx, plan.store, parallelism); err != nil {
+		if err := p.erasures.readStream(ctx, plan.stream, plan.base.Sequence, parallelism); err != nil {
 			return err
 		}
 		progress.startRange("read the log of worker "+plan.worker.String(), plan.worker.getHashRange())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/backup/objectstore"
@@ -29,7 +30,8 @@ func (s *stream) prune(ctx context.Context, before time.Time, parallelism int, p
 		return 0, err
 	}
 	var kept uint64
-	for _, base := range bases {
+	// An earlier base may lack files, if a duplicate worker finished it after they were pruned.
+	for _, base := range slices.Backward(bases) {
 		// A base that the log has not passed yet restores nothing.
 		index, err := s.findIndex(ctx, base, base.TimeMs)
 		if err != nil {
@@ -37,6 +39,7 @@ func (s *stream) prune(ctx context.Context, before time.Time, parallelism int, p
 		}
 		if !convertTime(base.TimeMs).After(before) && index.ResolvedTimeMs >= base.TimeMs {
 			kept = base.Sequence
+			break
 		}
 	}
 	for _, directory := range []string{baseListDirectory, baseDirectory, logDirectory, changeDirectory, erasureDirectory} {

@@ -51,7 +51,7 @@ type logIndex struct {
 	WrittenTimeMs uint64 `json:"written_time_ms"`
 	// SHA256 is empty if there are no changes.
 	SHA256 string `json:"sha256,omitempty"`
-	// ErasuresName is that of the file with the purges among the changes, or empty.
+	// ErasuresName is that of the latest file of erasures so far, or empty.
 	ErasuresName string `json:"erasures_name,omitempty"`
 	versioned
 }
@@ -154,6 +154,31 @@ func (s *stream) readIndex(ctx context.Context, sequence uint64) (*logIndex, err
 			index.BackupID, index.Sequence)
 	}
 	return index, nil
+}
+
+// readTail returns the last index. Its Sequence is 0 if there is none.
+func (s *stream) readTail(ctx context.Context) (*logIndex, error) {
+	sequences, err := s.listDocuments(ctx, logDirectory)
+	if err != nil || len(sequences) == 0 {
+		return &logIndex{}, err
+	}
+	return s.readIndex(ctx, sequences[len(sequences)-1])
+}
+
+// checkSequences returns a *DamageError if an index is missing between the first base and the end of the log.
+func (s *stream) checkSequences(ctx context.Context) error {
+	bases, err := s.listDocuments(ctx, baseListDirectory)
+	if err != nil || len(bases) == 0 {
+		return err
+	}
+	sequences, err := s.listDocuments(ctx, logDirectory)
+	for index := 1; index < len(sequences) && err == nil; index++ {
+		// A listing can miss an index that is written meanwhile.
+		if expected := sequences[index-1] + 1; expected > bases[0] && sequences[index] != expected {
+			_, err = s.readIndex(ctx, expected)
+		}
+	}
+	return err
 }
 
 func (s *stream) parsePositions(index *logIndex) ([]*wire.ChangePosition, error) {

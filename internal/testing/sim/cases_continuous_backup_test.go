@@ -312,9 +312,18 @@ func TestPurgeAndEraseRemoveAPartitionFromEveryRestore(t *testing.T) {
 				t.Errorf("the file after the purge has content=%q, expected only the new write of that partition", content)
 			}
 		}
-		s.requireNoError(os.Remove(b.listFiles("erasures")[0]))
-		if err := b.openLocation().Verify(t.Context(), backup.Worker{}, 4, &backup.Progress{}); !errors.As(err, new(*backup.DamageError)) {
-			t.Errorf("error=%v without the erasures, expected a DamageError", err)
+		s.requireNoError(s.kv.DeletePartition(t.Context(), "kept", client.WithPurge()))
+		b.startWorker(backup.ContinuousOptions{})()
+		// The restore needs the erasures that follow its time too, and the search for that time starts at the second index.
+		for _, path := range append(b.listFiles("erasures"), b.listFiles("log")[1]) {
+			s.requireNoError(os.Rename(path, path+".absent"))
+			_, restoreErr := b.restoreAt(beforePurge)
+			for _, err := range []error{restoreErr, b.openLocation().Verify(t.Context(), backup.Worker{}, 4, &backup.Progress{})} {
+				if !errors.As(err, new(*backup.DamageError)) {
+					t.Errorf("error=%v without file=%s, expected a DamageError", err, path)
+				}
+			}
+			s.requireNoError(os.Rename(path+".absent", path))
 		}
 	})
 }
