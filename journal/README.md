@@ -12,6 +12,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Width: every operation at every size](width.md)
 - [Scaling to a fleet](scaling.md)
 - [Data beyond memory](large-data.md)
+- [Cold reads and a deep level 0](cold-reads.md)
 - [Where the CPU goes](cpu-cost.md)
 - [What is left in the data path](data-path-profile.md)
 - [What the correctness fixes cost](cost-of-correctness-fixes.md)
@@ -25,6 +26,8 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Levels against server-issued credits](credits.md)
 - [One ledger for calls and bytes](limits.md)
 - [One overload controller per client process](client-overload.md)
+- [Bursts whose actions differ from the usual ones](mixed-traffic.md)
+- [Connections, handshakes and refusals over HTTP](http-overhead.md)
 - [HTTP clients that do not cooperate](http-clients.md)
 - [Overload in the sidecar and in the SDK's own process](sidecar-overload.md)
 - [Actions over the Redis protocol](redis-actions.md)
@@ -67,6 +70,9 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Pebble's memory outside the Go heap](off-heap-memory.md)
 - [Request records](request-ids.md)
 - [Erasure and keyed request records](erasure.md)
+- [Opaque request IDs at scale](opaque-request-ids.md)
+- [Reclaiming expired rows](expiry.md)
+- [Compression, the checksum and the hourly work](disk-work.md)
 - [The change feed](change-feed.md)
 - [Continuous backup](continuous-backup.md)
 - [Appends with sort keys that the shard assigns](append.md)
