@@ -85,6 +85,7 @@ func (s *ExpiryStep) DeleteExpired(maxKeyCount int) error {
 	s.isComplete = len(s.deadKeys) == 0
 	// A field that stayed in the caches would be live again once its hash's header is gone.
 	deletion := keyDeletion{rows: view{db: sh.store.db}, filter: deadRowFilter{reader: sh.store.db, state: sh.State()}}
+	deletion.rows.selectFilters(sh.store.engine)
 	deletion.update.Start(sh.cache)
 	err := sh.store.engine.Commit(func(batch *pebble.Batch) error {
 		defer deletion.update.UpdateDeadRanges()

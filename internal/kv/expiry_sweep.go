@@ -115,6 +115,7 @@ func (s *ExpirySweep) FindExpired() (*ExpiryStep, error) {
 		step: &ExpiryStep{shard: sh}, rows: view{db: sh.store.db}, filter: deadRowFilter{reader: sh.store.db, state: state},
 		remainingKeyCount: sweepStepKeys, remainingBytes: maxVisitedBytes, slice: &s.slice,
 	}
+	scan.rows.selectFilters(sh.store.engine)
 	var err error
 	if isDue {
 		err = s.sweepDueRequests(scan)
@@ -244,12 +245,11 @@ func (s *expiryScan) isFull() bool {
 // visitKeys adds the dead keys from lower up to upper to the step, and calls visitRemaining for the others, with the due time of
 // their request or 0. If the step fills up, it returns the lower bound of the rest.
 func (s *expiryScan) visitKeys(lower, upper []byte, visitRemaining func(key []byte, sizeBytes int, dueMs uint64)) (next []byte, err error) {
-	iterator, err := s.rows.openIterator()
-	if err != nil {
+	if _, err := s.rows.openIterator(); err != nil {
 		return nil, err
 	}
-	iterator.SetBounds(lower, upper)
-	defer iterator.SetBounds(nil, nil)
+	iterator := s.rows.cursor.selectIterator(lower, upper)
+	defer s.rows.cursor.stop()
 	s.remainingKeyCount -= sweepSeekKeys
 	s.firstKeyIndex, s.runLength = len(s.step.deadKeys), 0
 	for isValid, isFirst := iterator.First(), true; isValid; isValid, isFirst = iterator.Next(), false {

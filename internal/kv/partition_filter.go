@@ -26,7 +26,11 @@ func getHashFingerprint(rowKey []byte) byte {
 
 // isOneHash reports whether every key from lower up to upper is a row of the same hash.
 func isOneHash(lower, upper []byte) bool {
-	return len(lower) >= rowPrefixBytes && lower[0] == tableRows && bytes.HasPrefix(upper, lower[:rowPrefixBytes])
+	if len(lower) < rowPrefixBytes || lower[0] != tableRows {
+		return false
+	}
+	hashPrefix := lower[:rowPrefixBytes]
+	return bytes.HasPrefix(upper, hashPrefix) || len(upper) <= rowPrefixBytes && bytes.Equal(upper, layout.GetPrefixEnd(hashPrefix))
 }
 
 // A partitionCollector computes the property of a table's blocks.
