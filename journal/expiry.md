@@ -42,6 +42,12 @@ An expired header was kept if its fields had more than 4,096 tombstones, because
 A header that `PERSIST` has left, and whose last field went by an SDK delete or its own TTL, stayed for ever. `HDEL` can tell whether a live header exists, so no replica may delete it alone,
 and the leader proposes that.
 
+## Sparse rows on a cold store
+
+`kvbench run large-data` expires 200,000 rows in 20,000 partitions, with the tables out of the page cache. On a store of 80 MB that took 67 s and 455 MB of reads, and on 792 MB it took 102 s and 821 MB. So the cost follows the
+expired partitions and the levels, not the size. But each request read a block from every level. With the [scans' filter](cold-reads.md#scans-skip-the-blocks-of-other-partitions), and Bloom filters for the second read, the smaller store took 20 s and 106 MB,
+which is 5 KB per partition. The larger was not run again. Each is one run on a busy machine.
+
 ## Space
 
 A tombstone frees nothing, and only writes start compactions. Entering the reclamation of a low disk after each 16th of the store has expired would flush every 20 s on a busy node.
