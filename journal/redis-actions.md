@@ -153,7 +153,7 @@ The runs had a burst of 10 s and 3 gateways, on four cores of a machine whose ot
 - **Shared frames need the limit.** The likely reason is that storage nodes then no longer see how many requests an action makes, which lowered their own limit.
 - **Counting the whole wait was wrong,** although it was best on four cores. On 32 quiet vCPUs at `--rate 632`, with under 1 s of steal time, it refused a quarter to two thirds of the baseline in all three runs, with a goodput of 0.20, 0.42 and 0.37.
   A pipeline takes over 100 ms there at its usual load. `TestSlowNamedActionsAreNotShedWithoutQueue` has that case. The final rule has not run on 32 vCPUs.
-- **The unnamed scenarios missed on that host,** in one run each. Their baselines had a p50 of 0.3 to 0.7 s, so the given rates probably exceeded its capacity. beb1449a did not run beside them, so a regression is not excluded.
+- **The unnamed scenarios missed on that host,** in one run each. Their baselines had a p50 of 0.3 to 0.7 s, and beb1449a did not run beside them. Runs on four cores then found a regression from [prepared batches](redis-ordering.md#prepared-batches). Every figure of this section but beb1449a's precedes its fix.
 
 | Scenario | Goodput | Broken | Timeouts | Refusal p99, ms | Recovery, s |
 | --- | --- | --- | --- | --- | --- |

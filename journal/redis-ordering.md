@@ -153,5 +153,10 @@ What went wrong on the way:
 The costs: a write goes through the log twice, other clients can wait two commits for a key, and a fault can leave a whole batch with unknown outcomes instead of one write. A shard that loses its quorum between
 the first two rounds also takes the batch's other partitions with it. A script or transaction ends the batch at its partition's second use, so a pipeline with one global rate limiter between all its writes is still sequential.
 
+**Batches collapsed under load.** In `overload-redis-pooled`, shortened and on four cores, the servers spent 128 to 172 µs per call against beb1449a's 38 to 52. The goodput was 0.06 to 0.25 of the given rate against 1.8 to 3.0, and
+82 to 95% of the actions broke. The likely mechanism is that batches lock the hot keys that every pipeline reads, and that each of 2,048 connections learns its backoff alone. A sidecar now starts a batch only beside at most four other round trips.
+Two runs then had 34 and 48 µs, a goodput of 3.0 and 2.0, and 0.9% and 0 broken; beb1449a between them had 38 µs, 2.5 and 2.3%. No other threshold was tried. The rows above with 16 and 50 connections precede this rule, which gives up their gains and losses.
+Many sidecars with few round trips each still batch, and were not measured.
+
 A batch depends on request records, so it is atomic only while those are kept. If a shard is unavailable for over 24 hours between the decision and its release, both IDs have expired, and recovery
 cancels a write whose successors may be visible. No client has had a reply for that write. Opaque IDs would prevent it, at the cost of a permanent record for every batched write.

@@ -10,6 +10,8 @@ import (
 const (
 	// A prepared batch takes three commits, so it must replace minBatchCommits sequential ones.
 	minBatchCommits = 5
+	// Beside more than maxRoundsBesideBatch round trips, sequential writes share their commits, and a batch's locks delay the others.
+	maxRoundsBesideBatch = 4
 	// A prepared read goes through the log twice, so a batch has at most maxReadsPerWrite partitions that it only reads for each write.
 	maxReadsPerWrite = 3
 	// A connection's first batch has up to initialBatchCalls. A failed batch wastes its preparation, so later ones grow from there.

@@ -38,6 +38,12 @@ func (w *callWindow) admits(commandCount int) bool {
 	return w.operationCount < w.limit || commandCount*w.roundCount < w.limit/2
 }
 
+func (w *callWindow) countRounds() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.roundCount
+}
+
 func (w *callWindow) startRound(now time.Time, operationCount int) windowRound {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

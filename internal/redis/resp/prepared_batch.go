@@ -30,7 +30,7 @@ type preparedBatch struct {
 // tryRunBatch reports whether it has finished some of calls, in order, with fewer commits than one per change of partition.
 // It returns true also after an attempt that has finished none.
 func (p *pipeline) tryRunBatch(calls []call) bool {
-	if len(calls) < minBatchCommits || p.isHoldingTooMuch() {
+	if len(calls) < minBatchCommits || p.isHoldingTooMuch() || p.server.window.countRounds() > maxRoundsBesideBatch {
 		return false
 	}
 	callCount := p.planBatch(calls[:min(len(calls), p.window.takeCallLimit())])

@@ -144,3 +144,14 @@ func TestBatchAppliesOnceIfPurgeRedactsItsDecision(t *testing.T) {
 	f.dial().exchange(batchCommands, "-RESULTEXPIRED", ":1", "$-1", ":1", "-RESULTEXPIRED", ":1", ":1")
 	f.dial().exchange("exists a", ":0")
 }
+
+func TestBusySidecarPreparesNoBatch(t *testing.T) {
+	f := newFixture(t, Options{Timeout: time.Minute})
+	for range maxRoundsBesideBatch + 1 {
+		f.server.window.startRound(time.Now(), 1)
+	}
+	f.dial().exchange(batchCommands, ":1", ":1", "$-1", ":1", ":2", ":1", ":1")
+	if batchCount := f.server.stats.batchCount.Load(); batchCount != 0 {
+		t.Errorf("batch_count=%d, expected 0", batchCount)
+	}
+}
