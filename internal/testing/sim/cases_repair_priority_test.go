@@ -26,6 +26,8 @@ func TestRepairOvertakesMoves(t *testing.T) {
 			t.Fatalf("descriptor={%v}, expected a shard whose move has not started", descriptor)
 		}
 		demoted := descriptor.FindReplicaOnNode(s.requireReport("s2").Node.Id)
+		// The controller would promote the demoted voter again if it answered. The other shards keep theirs as a voter.
+		s.Crash("s2")
 		s.requireNoError(s.changeReplicas(repairedShardID, &wire.ChangeReplicas{DemoteReplicaId: demoted.Id}))
 		s.WaitUntil(time.Second, func() error {
 			return s.changeReplicas(repairedShardID, &wire.ChangeReplicas{RemoveReplicaId: demoted.Id})
@@ -41,5 +43,7 @@ func TestRepairOvertakesMoves(t *testing.T) {
 	}, func(_ string, config *node.StorageConfig) {
 		config.SnapshotBytesPerSecond = bytesPerSecond
 		config.Controller.StableDelay = time.Hour
+		config.Controller.DemoteRefusedDelay = time.Hour
+		config.Controller.DemoteSilentDelay = time.Hour
 	})
 }
