@@ -10,9 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/kiwave/kvgate/internal/background"
+	"github.com/kiwave/kvgate/internal/kv/engine"
 	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
+
+// ErrNoSpaceToInstall means that Install could not write its own tables. The store is unchanged, and still works.
+var ErrNoSpaceToInstall = errors.New("kv: no space to install the snapshot")
 
 var errReceiverClosed = errors.New("the snapshot is already installed or aborted")
 
@@ -29,6 +33,8 @@ type SnapshotReceiver struct {
 	directory string
 	paths     []string
 	err       error
+	// hasAllTables is set before Install starts to change the store.
+	hasAllTables bool
 
 	// table is the open table, or nil. It belongs to segment and starts at tableLower.
 	table      *sstable.Writer
@@ -192,7 +198,9 @@ func (r *SnapshotReceiver) finishStream() error {
 // new Shard. It must be called on the apply goroutine.
 func (r *SnapshotReceiver) Install() (*Shard, error) {
 	defer r.Abort()
-	if err := r.runStep(r.ingestTables); err != nil {
+	if err := r.runStep(r.ingestTables); engine.IsOutOfSpace(err) && !r.hasAllTables {
+		return nil, fmt.Errorf("%w: %w", ErrNoSpaceToInstall, err)
+	} else if err != nil {
 		return nil, err
 	}
 	return r.store.newShard(r.state), nil
@@ -225,6 +233,7 @@ func (r *SnapshotReceiver) ingestTables() error {
 	if err := r.writeStateTable(); err != nil {
 		return err
 	}
+	r.hasAllTables = true
 	if err := r.store.persistFormatVersion(r.state); err != nil {
 		return err
 	}

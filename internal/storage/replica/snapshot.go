@@ -150,7 +150,8 @@ func (s *Set) InstallSnapshot(first *wire.SnapshotChunk, receiver *kv.SnapshotRe
 	}
 	var installErr error
 	if err := member.runTask(func() {
-		if installErr = member.installSnapshot(first.State, receiver); installErr != nil && !errors.Is(installErr, kv.ErrRangeConflict) {
+		installErr = member.installSnapshot(first.State, receiver)
+		if installErr != nil && !errors.Is(installErr, kv.ErrRangeConflict) && !errors.Is(installErr, kv.ErrNoSpaceToInstall) {
 			s.config.Scope.Fail(installErr)
 		}
 	}); err != nil {

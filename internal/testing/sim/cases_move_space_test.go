@@ -3,11 +3,13 @@ package sim_test
 import (
 	"errors"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/testing/sim"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // The spare's disk is full for less than a poll of the controller, which then sees the refusal beside plenty of space.
@@ -68,4 +70,21 @@ func TestMoveThatDoesNotFitLeavesItsTargetSpaceToGrow(t *testing.T) {
 		s.waitUntilEmpty("s0")
 		s.verifyValues()
 	}, func(_ string, config *node.StorageConfig) { config.SnapshotBytesPerSecond = 64 << 10 })
+}
+
+// An empty shard's first table is the one with its state, which is written during the installation.
+func TestNodeWithoutSpaceToInstallASnapshotKeepsRunning(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		s.addReadyStorage()
+		s.DiskFaults("s3").SetFailureFilter(sim.IsIncomingFile)
+		s.DiskFaults("s3").FailSyncs(syscall.EDQUOT)
+		s.requireNoError(s.changeReplicas(1, &wire.ChangeReplicas{AddLearnerNodeId: s.requireReport("s3").Node.Id}))
+		time.Sleep(3 * time.Second)
+		if count := s.CountLogs(`msg="storage node stops"`); count > 0 {
+			t.Fatalf("stop_count=%d, expected 0", count)
+		}
+		if report := s.requireReport("s3"); report.SnapshotError == "" {
+			t.Errorf("report={%v}, expected a snapshot_error", report)
+		}
+	}, disableController)
 }
