@@ -153,10 +153,17 @@ The runs had a burst of 10 s and 3 gateways, on four cores of a machine whose ot
 - **Shared frames need the limit.** The likely reason is that storage nodes then no longer see how many requests an action makes, which lowered their own limit.
 - **Counting the whole wait was wrong,** although it was best on four cores. On 32 quiet vCPUs at `--rate 632`, with under 1 s of steal time, it refused a quarter to two thirds of the baseline in all three runs, with a goodput of 0.20, 0.42 and 0.37.
   A pipeline takes over 100 ms there at its usual load. `TestSlowNamedActionsAreNotShedWithoutQueue` has that case. The final rule has not run on 32 vCPUs.
-- **The unnamed scenarios missed on that host,** in one run each. Their baselines had a p50 of 0.3 to 0.7 s, and beb1449a did not run beside them. Runs on four cores then found a regression from [prepared batches](redis-ordering.md#prepared-batches). Every figure of this section but beb1449a's precedes its fix.
+- **The unnamed scenarios missed on that host,** in one run each. Their baselines had a p50 of 0.3 to 0.7 s, and beb1449a did not run beside them. Runs on four cores then found a regression from [prepared batches](redis-ordering.md#prepared-batches). The figures up to the last table precede its fix.
 
 | Scenario | Goodput | Broken | Timeouts | Refusal p99, ms | Recovery, s |
 | --- | --- | --- | --- | --- | --- |
 | `overload-redis --rate 632` | 0.72 | 3.5% | 0.4% | 31 | None: the baseline had refusals |
 | `overload-redis-pooled --rate 632` | 0.74 | 2.2% | 0 | 29 | 0.25 |
 | `overload-starved-sidecar --rate 400` | 0.56 | 20% | 2.3% | 65 | 0.25 |
+
+With that fix, a burst of 5 s of named actions at rate 70 on four cores, in two alternating runs that were too short to show a recovery:
+
+| Build | Goodput | Broken | Server CPU per call, µs | Refusal p99, ms |
+| --- | --- | --- | --- | --- |
+| beb1449a | 1.03; 1.23 | 0.3%; 0 | 75; 67 | 9; 14 |
+| This one | 1.87; 2.71 | 0; 0 | 49; 36 | 23; 8 |
