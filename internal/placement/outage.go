@@ -23,6 +23,7 @@ type outages struct {
 }
 
 // findOutages ignores the nodes that are down and that no shard waits for, because they were drained or have been replaced.
+// It also ignores a node between two processes of a crash loop, whose every exit would renew the outage.
 func (v *ClusterView) findOutages() (found outages) {
 	isAwaited := make([]bool, len(v.Nodes))
 	for _, shard := range v.Shards {
@@ -35,7 +36,7 @@ func (v *ClusterView) findOutages() (found outages) {
 	nodeCounts, downCounts := map[string]int{}, map[string]int{}
 	nodeCount, downCount := 0, 0
 	for _, node := range v.Nodes {
-		if node.HasDeparted() || !node.IsLive() && !isAwaited[node.index] {
+		if node.HasDeparted() || !node.IsLive() && (!isAwaited[node.index] || node.crashLoopTime > 0) {
 			continue
 		}
 		nodeCounts[node.Zone]++

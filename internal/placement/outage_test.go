@@ -62,3 +62,27 @@ func TestReplacedLearnersAreNoOutage(t *testing.T) {
 	m.runFor(50 * time.Second)
 	m.RequireRepaired()
 }
+
+func TestOutageIgnoresNodeInCrashLoop(t *testing.T) {
+	// The first of stoppedIndexes is in a crash loop.
+	for name, test := range map[string]struct {
+		nodeCount      int
+		stoppedIndexes []int
+		isOutage       bool
+	}{
+		"beside one dead node":     {6, []int{0, 3}, false},
+		"beside three dead nodes":  {10, []int{0, 1, 2, 3}, false},
+		"beside the rest of zone0": {9, []int{0, 3, 6}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newModelCluster(t, 1, test.nodeCount, 3, 24, Policy{})
+			for _, index := range test.stoppedIndexes {
+				m.StopNode(m.State.Nodes[index], false)
+			}
+			reports := m.BuildReports()
+			reports[0].Peers = append(reports[0].Peers, &wire.PeerReport{NodeId: m.State.Nodes[0].Id, CrashLoopMs: 1})
+			found := NewClusterView(m.State, reports).outages
+			requireEqual(t, "is_outage", len(found.zones) > 0 || found.isClusterWide, test.isOutage)
+		})
+	}
+}
