@@ -103,6 +103,9 @@ These ran on 4 vCPUs of a busy machine, with 2 scheduler slots per node, for 4 m
 | The writer and the workers send at once | -3.4 | -1.6 | 0.0 | As above |
 | The leader applies on the loop | -5.8 | -6.1 | -2.1 | Not kept. It gained nothing with 4 slots, and an apply can wait for the disk |
 
+One run of 35 s on the layout of `burst` repeated five of these, with standard errors of 1.8 and 2.9. On p50 and p98, four proposals had -4.7 and -7.9, and twelve yields in storage nodes -0.7 and -5.9.
+The probe's own round had -0.8 and +4.9, so **its gain is not established**. Both voters and shorter slices had no effect.
+
 A run that was overloaded instead had +4.4 on p50 for batches of 0.1 ms instead of 1, and +1.6 for a loop that gives up its slot after waking a goroutine.
 
 ## Whole builds

@@ -88,6 +88,8 @@ A later profile had 12 storage nodes and 6 gateways, saturated on 4 vCPUs, and n
 Only the first two cost rows follow the frames, and they are a third of the total. A gateway gains nothing, although it sends fewer frames. The fixed costs of the fourth row shrink with
 any gain, and their share grows with fewer cores. That may be part of the prototype's figure, whose baseline also ranged from 273 to 410 thousand calls/s.
 
+On 24 nodes and 32 cores, one more pair of runs gained 15% with 4 shards per node (752 and 868 thousand calls/s), and another 15% with 34 (921 and 1,062). So the number of shards does not explain the difference.
+
 ## Faults
 
 `kvbench run faults` with a declared workload passed 62 faults, about half of them during a split, with 1.09 million checked operations. The simulation passed 300 seeds

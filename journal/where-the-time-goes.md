@@ -55,3 +55,40 @@ they show neither a gain nor a loss of throughput. Four of the six runs at 6,700
 
 **What stands in the way.** At the target the machine is still busy: 27 cores serve 1.6M calls/s, which is 1.7 to 2.2 times the skeleton's cost. The shares of the
 roles have not moved, since none of these changes gives a call less to do. The gateway cache, fewer hand-offs and fewer allocations would.
+
+## After the gateway cache and the work on hand-offs
+
+Commit dcdc8805, with undeclared `chat`. Each rate ran once, and the host withheld no core during any of them. No run had a wrong answer.
+
+| | 50 actions/s | 3,500 actions/s | 6,700 actions/s, the target |
+| --- | --- | --- | --- |
+| Calls served per second | 15,500 | 1.05M | 1.62M. The generator fell behind, so the run is invalid |
+| The limit | p50 of 5.1 ms | | 2.7M to 3.5M calls/s |
+| Action p50, ms | 14.5 | 31 | 778 |
+| Action p99, ms | 20 | 52 | 19% unsuccessful |
+| One stage at the gateway: half, 90%, 99% done within, ms | 1, 2, 4 | 2, 8, 8 | 64, 128, 256 |
+| One request at a storage node, ms | 0.25, 2, 2 | 0.5, 4, 8 | 4, 16, 64 |
+| One log sync, ms | 0.5, 1, 1 | 0.5, 2, 2 | 1, 2, 8 |
+| Cores computing: storage, gateways, generator | 0.6, 0.1, 0.1 | 10.4, 3.2, 3.4 | 12.0, 4.6, 5.2 |
+| Cores in the kernel, for sockets, files and scheduling | 0.4, 0.1, 0.1 | 3.7, 2.1, 1.6 | 2.5, 1.4, 1.3 |
+| Threads that wait for a core | 0.6, 0.3, 0.1 | 5.9, 4.6, 4.9 | 10.1, 8.5, 12.3 |
+| Cores that wait for the disk; idle cores | 0.0; 30.5 | 0.9; 5.9 | 0.6; 4.1 |
+| Least and most busy storage node, cores | 0.3, 0.3 | 4.5, 4.9 | 4.7, 4.9 |
+
+The same commit alternated with beb1449a in short runs, each with its own `kvbench`. A cell has the three rounds in order.
+
+| | dcdc8805 | beb1449a |
+| --- | --- | --- |
+| Unloaded p50, ms (6 s) | 13.3, 12.5, 12.4 | 13.4, 15.1, 11.6 |
+| 300 actions outstanding (9 s): million calls/s | 0.95, 1.31, 1.41 | 1.01, 1.19, 1.33 |
+| Cores that the host withheld meanwhile | 4.2, 0.8, 0.1 | 3.4, 1.7, 0.3 |
+| 920 actions/s on the layout of `burst` (13 s): p50, ms | 20.1, 14.9, 15.0 | 21.0, 20.2, 17.4 |
+| Its p99, ms | 38.7, 32.5, 30.3 | 47.1, 40.2, 38.7 |
+
+So p99 at the moderate load is about a fifth lower in every round, and the other two figures are within their noise.
+
+**Why the last ones were last** has not changed: no node is slower than another, and the slowest tenth of the stages decides an action's latency.
+
+**What stands in the way.** The machine still serves 1.6M calls/s on 27 cores, at 1.7 to 2.2 times the skeleton's cost. Storage computes about 8% more than in the earlier runs under load,
+and twice as much unloaded; that was not profiled, and the machines differ. The remaining cost has no large part: [hand-offs.md](hand-offs.md) finds that removing a hand-off gains nothing,
+and that no function outside the kernel has more than 3%. Only fewer frames or fewer writes per action would reach the targets.
