@@ -40,3 +40,4 @@ The others' p99 over a whole burst of 12 s is still 7.5 times their baseline at 
 drains through the spare capacity in over 1% of the burst. Afterwards, one queue cannot be both 90% busy and as short as at 50%. Both need servers that run steady flows first.
 
 `burst-tenant` had a goodput of 0.84 with half of the tolerance, and 0.85 with three quarters, in one run each with about 60 s of steal time. So the target stayed.
+A later run with 0.6 s of steal time had 1.01, on 16 CPUs. The 0.82 of [the fair queue](fair-queue.md) was not reproduced beside it, so the gain cannot be attributed to these changes.

@@ -90,7 +90,7 @@ The misses fall into four groups. None was profiled.
 These runs follow [http-overhead.md](http-overhead.md) and [mixed-traffic.md](mixed-traffic.md). Steal time is that of the whole machine of 32 vCPUs during the run's timeline.
 A run with tens of seconds of it says little about latency: in nine earlier runs with 136 to 496 s, the capacity of some seeds fell to 1 to 25 actions/s, and only seed 14 passed.
 
-The build before the final one closed a waiting handshake after 2 s. Its runs ended 4 to 6 s (named scenarios) or 36 s (seeds) after the burst, so "none" means no recovery within 6 s.
+The build before the final one closed a waiting handshake after 2 s. Its runs ended 4 to 6 s (named scenarios) or 36 s (seeds) after the burst, so a seed's "none" means no recovery within 6 s.
 The floods had 32 CPUs, and the others 16.
 
 | Scenario | Steal, s | Recovery | Others: success, p99 ratio | Goodput | Broken | Timeouts | Refusal p99, ms | Verdict |
@@ -104,6 +104,22 @@ The floods had 32 CPUs, and the others 16.
 | Seed 4 | 168 | None | 90% | 1.23 | 0.6% | 3.6% | 2,245 | Invalid: lag |
 | Seed 14 | 165 | None | 100%, 4.1 | 1.01 | 21% | 25% | 643 | Miss |
 | Seed 18 | 107 | 0.75 s | 97% | 0.56 | 71% | 71% | 791 | Invalid: baseline |
+
+The final build ran once each, with the full periods, two at a time on 16 CPUs each. Seeds 101 to 104 were new, and seed 105 did not finish in the available time.
+All seven met the recovery bound and the bound on concurrency, and none had a wrong answer. The other scenarios and seeds did not run on this build. Figures in parentheses have no bound.
+
+| Scenario | Steal, s | Recovery | Late | Others: success, p99 ratio | Goodput | Broken | Timeouts | Refusal p99, ms | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `burst-tenant` | 0.6 | 0 s | 0.92 | (About 2 times) | 1.01 | 0 | 0 | Under 10 | Pass |
+| `overload-http-tenant` | 1.6 | 0 s | 1.83 | 100%, 1.58 | 0.62 | (10%) | 0 | 14 | Miss: p99, goodput |
+| `overload-ignored-hints` | 0.3 | 12.5 s | 0.88 | 100%, 2.8 | (1.94) | 0 | 0 | 260 | Miss: p99, refusals |
+| Seed 101: HTTP; SDK, 266 KB values; kill | 0.5 | 0 s | 0.89 | (87%) | 1.16 | 0 | 0 | 47 | Pass |
+| Seed 102: Redis; HTTP, 2 idle connections; loss | 2.0 | 0 s | 0.94 | 100%, 2.5 | 0.56 | 0 | 0 | 205 | Miss: p99, goodput, refusals |
+| Seed 103: Redis; Redis, 230 ms; loss | 0.5 | 14.5 s | 1.10 | (100%, 3.1) | 1.88 | 0 | 0.45% | None | Miss: timeouts |
+| Seed 104: SDK; HTTP without reuse, 380 ms; slow gateway | 0.3 | 24 s | 0.97 | (96%) | 0.87 | 0.2% | 48% | 365; 138 in the SDK | Miss: goodput, timeouts, refusals |
+
+In the three slow recoveries no action failed after the first second, and later windows exceeded 1.5 times the baseline's p99. Neither those windows nor the late p99 of
+`overload-http-tenant` were traced.
 
 Two properties of the scenario make it stricter than its targets intend. Neither was changed.
 
