@@ -55,3 +55,15 @@ would still overshoot by one period's allocation. Gateways were not affected, be
 ## A smaller headroom for storage
 
 The lower bound is now `GOGC=12`; [pacing.md](pacing.md#slow-periods-that-pacing-does-not-explain) has the runs.
+
+## Rarer collections on storage nodes
+
+A headroom of 20 s of allocation instead of 2 s was meant to make the collections that delay actions rarer. It was never timed by itself, and it was
+reverted: a node then takes its whole headroom on top of a short peak of live responses, and the prefault makes all of it resident.
+
+| `TestManyReadersOfOneLargeValue`, 30 runs each | Median of the leader's peak resident MiB | Highest | Runs above the limit of 512 |
+| --- | --- | --- | --- |
+| 20 s | 269 | 514 | 2 |
+| 2 s (kept) | 269 | 350; 452 in 28 other runs | 0 |
+
+`GOGC` of at most 250 instead of 400, with 20 s, still reached 437 MiB.

@@ -119,7 +119,7 @@ Two clusters ran saturated at once on the same 4 vCPUs, in both orders. The figu
 A gateway has huge pages only while its headroom is 32 MiB or more. An idle one has 4.6 MB of anonymous memory, against 4.5 before.
 Faulting them in ahead of use, as a storage node does, raised the peak in `TestGatewayMemory` from 200–206 MiB to 206–220. Without that it is 205–209.
 
-A storage node aimed for a collection every 2 s, so less allocation would not have made them rarer. It now uses its whole headroom from about 13 MB/s on. That was not timed by itself.
+A storage node aimed for a collection every 2 s, so less allocation would not have made them rarer. Using its whole headroom from about 13 MB/s on was not timed by itself, and [was reverted](gc-headroom.md#rarer-collections-on-storage-nodes).
 The generator was thought to collect ten times a second, but it had a ballast. The same policy now replaces that.
 
 ## Removing tables

@@ -16,7 +16,7 @@ func TestGCHeadroomFollowsTheAllocationRate(t *testing.T) {
 		{"medium heap under load", gatewayGCPolicy, 40, 1000, 200},
 		{"storage node that is starting", newStorageGCPolicy(1 << 30), 8, 1000, 400},
 		{"default cache", newStorageGCPolicy(1 << 30), 128, 1000, 200},
-		{"storage node at a moderate load", newStorageGCPolicy(1 << 30), 128, 20, 200},
+		{"storage node at a moderate load", newStorageGCPolicy(1 << 30), 128, 20, 31},
 		{"idle storage node", newStorageGCPolicy(1 << 30), 128, 0.5, 12},
 		{"small cache", newStorageGCPolicy(256 << 20), 128, 1000, 50},
 		{"sidecar under load", sidecarGCPolicy, 40, 1000, 640},
