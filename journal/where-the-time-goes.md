@@ -58,7 +58,8 @@ roles have not moved, since none of these changes gives a call less to do. The g
 
 ## After the gateway cache and the work on hand-offs
 
-Commit dcdc8805, with undeclared `chat`. Each rate ran once, and the host withheld no core during any of them. No run had a wrong answer.
+Commit dcdc8805, with undeclared `chat`. Its storage nodes aimed for a collection every 20 s, which [was reverted](gc-headroom.md) to 2 s afterwards, so today's p99 may be higher.
+Each rate ran once, and the host withheld no core during any of them. No run had a wrong answer.
 
 | | 50 actions/s | 3,500 actions/s | 6,700 actions/s, the target |
 | --- | --- | --- | --- |
