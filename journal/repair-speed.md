@@ -107,6 +107,20 @@ Three alternating pairs with every process on the same 4 CPUs of a busy machine,
 The first version gave both directions the same bound, and the rate halved as soon as the rebuilt node had its first requests. I took that for a sender that had run out of shards, and almost
 changed the planner. Each sender's counter showed that both had slowed. The receiver now takes two senders' rates.
 
+## Against beb1449a, on the quiet machine
+
+Three alternating pairs with 18,000 users (2.3 GB, and 2.5 GB on beb1449a), 500 actions/s, 4 vCPUs per storage node and under 3 s of steal time. A run was cut off after 85 s, and then has only its rates per second.
+
+| | beb1449a | This build |
+| --- | --- | --- |
+| Idle, MB/s | About 150 (cut off), 184, 155 | About 520 (cut off), 515, about 540 (cut off) |
+| Loaded, MB/s | About 90 (cut off), 115, 100 | 33 for 55 s (cut off); 142; 135 for 8 s and then 17 for 45 s (cut off) |
+| p99 over the baseline | Unknown, 1.13, 1.12 | No visible rise, 1.22, unknown |
+
+**Both targets are missed, and under load two of three runs were slower than beb1449a.** In those, one or both senders stayed at the minimum rate while latency was normal. The cause was not
+recorded. The likely one is the backlog of compactions from the load, which still counts beside requests, and which paced compactions clear slowly. beb1449a has the same rule, but its idle
+rebuild took 10 s longer, in which its backlog ended. The next step is to log the cause, and to let a backlog count only while it grows, since the idle CPUs already bound the rate.
+
 ## The limit, and why no table files are sent
 
 | For text, in uncompressed bytes | Cost | Limit |
