@@ -40,18 +40,23 @@ test-nocgo: ## Run the tests of the packages that differ in a build without cgo
 
 # The admission tests share nothing between goroutines and are slow with the detector, so they are left out.
 # With several threads, Go 1.26 can run two timers of one synctest bubble on one race detector context,
-# which crashes the detector. So each process gets one thread, and each simulation test its own process.
+# which crashes the detector. So each process gets one thread, and each test of the two slowest packages its own process.
 # The tests of readers beside a commit have no bubble, and run again on several threads.
 test-race: test-race-packages test-race-simulation ## Run the short tests with the race detector
 
 test-race-packages:
-	go test -race -short -cpu=1 -timeout=20m $$(go list ./... | grep -v -e /internal/testing/sim$$ -e /internal/admission$$)
+	go test -race -short -cpu=1 -timeout=20m $$(go list ./... | grep -v -e /internal/testing/sim$$ -e /internal/admission$$ -e /internal/kv$$)
+	$(call run-race-processes,internal/kv)
 	go test -race -short -cpu=4 ./internal/kv -run='NeverGoBackwards|SeeWholeCommits|KeepBatchOrder|SkipNoLiveRow'
 
 test-race-simulation:
-	go test -race -c -o $(TOOLS)/sim.race.test ./internal/testing/sim
-	cd internal/testing/sim && $(TOOLS)/sim.race.test -test.list='^Test' | \
-		xargs -P $(PROCESSES) -I NAME $(TOOLS)/sim.race.test -test.short -test.cpu=1 -test.run='^NAME$$'
+	$(call run-race-processes,internal/testing/sim)
+
+define run-race-processes
+go test -race -c -o $(TOOLS)/$(notdir $(1)).race.test ./$(1)
+cd $(1) && $(TOOLS)/$(notdir $(1)).race.test -test.list='^(Test|Fuzz|Example)' | \
+	xargs -P $(PROCESSES) -I NAME $(TOOLS)/$(notdir $(1)).race.test -test.short -test.cpu=1 -test.run='^NAME$$'
+endef
 
 test-upgrade: ## Upgrade a cluster of the previous release under load, and roll one back; needs the git history
 	@if git cat-file -e '$(OLDEST_RELEASE)^{commit}' 2>/dev/null; then \
