@@ -721,7 +721,7 @@ func (x *ReadRangeResponse) GetNextCursor() []byte {
 }
 
 // RestoreStep is the value of an OPERATION_TYPE_RESTORE. It is idempotent, and applies to the shard
-// that contains all of the operation's hash_range. From entry version 5 on, commands send only namespace_step.
+// that contains all of the operation's hash_range. From entry version 5 on, commands send only namespace_step and standby_step.
 // The other fields remain because logs are replayed.
 type RestoreStep struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -734,6 +734,7 @@ type RestoreStep struct {
 	//	*RestoreStep_Unlock
 	//	*RestoreStep_Cancel
 	//	*RestoreStep_NamespaceStep
+	//	*RestoreStep_StandbyStep
 	Action isRestoreStep_Action `protobuf_oneof:"action"`
 	// Makes the step notice that trust-survivors has discarded earlier ones. A load then returns an encoded
 	// LoadPosition, mark_loaded requires acknowledged_loads, and unlock requires every hash to be loaded.
@@ -841,6 +842,15 @@ func (x *RestoreStep) GetNamespaceStep() *NamespaceRestoreStep {
 	return nil
 }
 
+func (x *RestoreStep) GetStandbyStep() *StandbyStep {
+	if x != nil {
+		if x, ok := x.Action.(*RestoreStep_StandbyStep); ok {
+			return x.StandbyStep
+		}
+	}
+	return nil
+}
+
 func (x *RestoreStep) GetChecksHistory() bool {
 	if x != nil {
 		return x.ChecksHistory
@@ -887,6 +897,10 @@ type RestoreStep_NamespaceStep struct {
 	NamespaceStep *NamespaceRestoreStep `protobuf:"bytes,160,opt,name=namespace_step,json=namespaceStep,proto3,oneof"`
 }
 
+type RestoreStep_StandbyStep struct {
+	StandbyStep *StandbyStep `protobuf:"bytes,480,opt,name=standby_step,json=standbyStep,proto3,oneof"`
+}
+
 func (*RestoreStep_Lock) isRestoreStep_Action() {}
 
 func (*RestoreStep_Load) isRestoreStep_Action() {}
@@ -898,6 +912,8 @@ func (*RestoreStep_Unlock) isRestoreStep_Action() {}
 func (*RestoreStep_Cancel) isRestoreStep_Action() {}
 
 func (*RestoreStep_NamespaceStep) isRestoreStep_Action() {}
+
+func (*RestoreStep_StandbyStep) isRestoreStep_Action() {}
 
 // RestoreLock makes a shard refuse clients.
 type RestoreLock struct {
@@ -1108,8 +1124,10 @@ type RestoreStart struct {
 	MinRequestWatermarkMs uint64 `protobuf:"varint,5,opt,name=min_request_watermark_ms,json=minRequestWatermarkMs,proto3" json:"min_request_watermark_ms,omitempty"`
 	// If the RestoreState of this backup locks the shard, the shard's entries and the lock are deleted.
 	DiscardedBackupId uint64 `protobuf:"fixed64,6,opt,name=discarded_backup_id,json=discardedBackupId,proto3" json:"discarded_backup_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Present if the restore seeds a standby. Its positions precede every loaded entry.
+	Role          *ShardRole `protobuf:"bytes,480,opt,name=role,proto3" json:"role,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreStart) Reset() {
@@ -1184,6 +1202,13 @@ func (x *RestoreStart) GetDiscardedBackupId() uint64 {
 	return 0
 }
 
+func (x *RestoreStart) GetRole() *ShardRole {
+	if x != nil {
+		return x.Role
+	}
+	return nil
+}
+
 // RestoreMark adds hash_range to ShardRestore.loaded_ranges, unless trust-survivors has discarded one of the loads.
 type RestoreMark struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1233,7 +1258,7 @@ var File_internal_wire_backup_proto protoreflect.FileDescriptor
 
 const file_internal_wire_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/wire/backup.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1dinternal/wire/namespace.proto\x1a\x1finternal/wire/replication.proto\"l\n" +
+	"\x1ainternal/wire/backup.proto\x12\tkvgate.v1\x1a\x18internal/wire/data.proto\x1a\x1dinternal/wire/namespace.proto\x1a\x1finternal/wire/replication.proto\x1a\x1binternal/wire/standby.proto\"l\n" +
 	"\rBackupEntries\x12(\n" +
 	"\x04rows\x18\x01 \x03(\v2\x14.kvgate.v1.BackupRowR\x04rows\x121\n" +
 	"\arecords\x18\x02 \x03(\v2\x17.kvgate.v1.BackupRecordR\arecords\"\x8f\x02\n" +
@@ -1299,7 +1324,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\trow_count\x18\x03 \x01(\rR\browCount\x12!\n" +
 	"\frecord_count\x18\x04 \x01(\rR\vrecordCount\x12\x1f\n" +
 	"\vnext_cursor\x18\x05 \x01(\fR\n" +
-	"nextCursor\"\xa3\x03\n" +
+	"nextCursor\"\xe1\x03\n" +
 	"\vRestoreStep\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\x06R\bbackupId\x12,\n" +
 	"\x04lock\x18\x02 \x01(\v2\x16.kvgate.v1.RestoreLockH\x00R\x04lock\x12.\n" +
@@ -1308,7 +1333,8 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"markLoaded\x12\x18\n" +
 	"\x06unlock\x18\x05 \x01(\bH\x00R\x06unlock\x12\x18\n" +
 	"\x06cancel\x18\x06 \x01(\bH\x00R\x06cancel\x12I\n" +
-	"\x0enamespace_step\x18\xa0\x01 \x01(\v2\x1f.kvgate.v1.NamespaceRestoreStepH\x00R\rnamespaceStep\x12%\n" +
+	"\x0enamespace_step\x18\xa0\x01 \x01(\v2\x1f.kvgate.v1.NamespaceRestoreStepH\x00R\rnamespaceStep\x12<\n" +
+	"\fstandby_step\x18\xe0\x03 \x01(\v2\x16.kvgate.v1.StandbyStepH\x00R\vstandbyStep\x12%\n" +
 	"\x0echecks_history\x18\a \x01(\bR\rchecksHistory\x12F\n" +
 	"\x12acknowledged_loads\x18\b \x03(\v2\x17.kvgate.v1.LoadPositionR\x11acknowledgedLoadsB\b\n" +
 	"\x06action\"\xd4\x01\n" +
@@ -1325,14 +1351,15 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\vmark_loaded\x18\x04 \x01(\v2\x16.kvgate.v1.RestoreMarkH\x00R\n" +
 	"markLoaded\x12\x18\n" +
 	"\x06finish\x18\x05 \x01(\bH\x00R\x06finishB\b\n" +
-	"\x06action\"\x84\x03\n" +
+	"\x06action\"\xaf\x03\n" +
 	"\fRestoreStart\x12D\n" +
 	"\x11loaded_namespaces\x18\x01 \x01(\v2\x17.kvgate.v1.NamespaceSetR\x10loadedNamespaces\x12H\n" +
 	"\x13replaced_namespaces\x18\x02 \x01(\v2\x17.kvgate.v1.NamespaceSetR\x12replacedNamespaces\x127\n" +
 	"\x15expected_last_version\x18\x03 \x01(\x04H\x00R\x13expectedLastVersion\x88\x01\x01\x12(\n" +
 	"\x10min_last_version\x18\x04 \x01(\x04R\x0eminLastVersion\x127\n" +
 	"\x18min_request_watermark_ms\x18\x05 \x01(\x04R\x15minRequestWatermarkMs\x12.\n" +
-	"\x13discarded_backup_id\x18\x06 \x01(\x06R\x11discardedBackupIdB\x18\n" +
+	"\x13discarded_backup_id\x18\x06 \x01(\x06R\x11discardedBackupId\x12)\n" +
+	"\x04role\x18\xe0\x03 \x01(\v2\x14.kvgate.v1.ShardRoleR\x04roleB\x18\n" +
 	"\x16_expected_last_version\"U\n" +
 	"\vRestoreMark\x12F\n" +
 	"\x12acknowledged_loads\x18\x01 \x03(\v2\x17.kvgate.v1.LoadPositionR\x11acknowledgedLoadsB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
@@ -1369,7 +1396,9 @@ var file_internal_wire_backup_proto_goTypes = []any{
 	(*HashRange)(nil),            // 15: kvgate.v1.HashRange
 	(*NamespaceSet)(nil),         // 16: kvgate.v1.NamespaceSet
 	(*ShardState)(nil),           // 17: kvgate.v1.ShardState
-	(*LoadPosition)(nil),         // 18: kvgate.v1.LoadPosition
+	(*StandbyStep)(nil),          // 18: kvgate.v1.StandbyStep
+	(*LoadPosition)(nil),         // 19: kvgate.v1.LoadPosition
+	(*ShardRole)(nil),            // 20: kvgate.v1.ShardRole
 }
 var file_internal_wire_backup_proto_depIdxs = []int32{
 	1,  // 0: kvgate.v1.BackupEntries.rows:type_name -> kvgate.v1.BackupRow
@@ -1387,17 +1416,19 @@ var file_internal_wire_backup_proto_depIdxs = []int32{
 	9,  // 12: kvgate.v1.RestoreStep.lock:type_name -> kvgate.v1.RestoreLock
 	0,  // 13: kvgate.v1.RestoreStep.load:type_name -> kvgate.v1.BackupEntries
 	10, // 14: kvgate.v1.RestoreStep.namespace_step:type_name -> kvgate.v1.NamespaceRestoreStep
-	18, // 15: kvgate.v1.RestoreStep.acknowledged_loads:type_name -> kvgate.v1.LoadPosition
-	11, // 16: kvgate.v1.NamespaceRestoreStep.start:type_name -> kvgate.v1.RestoreStart
-	12, // 17: kvgate.v1.NamespaceRestoreStep.mark_loaded:type_name -> kvgate.v1.RestoreMark
-	16, // 18: kvgate.v1.RestoreStart.loaded_namespaces:type_name -> kvgate.v1.NamespaceSet
-	16, // 19: kvgate.v1.RestoreStart.replaced_namespaces:type_name -> kvgate.v1.NamespaceSet
-	18, // 20: kvgate.v1.RestoreMark.acknowledged_loads:type_name -> kvgate.v1.LoadPosition
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 15: kvgate.v1.RestoreStep.standby_step:type_name -> kvgate.v1.StandbyStep
+	19, // 16: kvgate.v1.RestoreStep.acknowledged_loads:type_name -> kvgate.v1.LoadPosition
+	11, // 17: kvgate.v1.NamespaceRestoreStep.start:type_name -> kvgate.v1.RestoreStart
+	12, // 18: kvgate.v1.NamespaceRestoreStep.mark_loaded:type_name -> kvgate.v1.RestoreMark
+	16, // 19: kvgate.v1.RestoreStart.loaded_namespaces:type_name -> kvgate.v1.NamespaceSet
+	16, // 20: kvgate.v1.RestoreStart.replaced_namespaces:type_name -> kvgate.v1.NamespaceSet
+	20, // 21: kvgate.v1.RestoreStart.role:type_name -> kvgate.v1.ShardRole
+	19, // 22: kvgate.v1.RestoreMark.acknowledged_loads:type_name -> kvgate.v1.LoadPosition
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_backup_proto_init() }
@@ -1408,6 +1439,7 @@ func file_internal_wire_backup_proto_init() {
 	file_internal_wire_data_proto_init()
 	file_internal_wire_namespace_proto_init()
 	file_internal_wire_replication_proto_init()
+	file_internal_wire_standby_proto_init()
 	file_internal_wire_backup_proto_msgTypes[8].OneofWrappers = []any{
 		(*RestoreStep_Lock)(nil),
 		(*RestoreStep_Load)(nil),
@@ -1415,6 +1447,7 @@ func file_internal_wire_backup_proto_init() {
 		(*RestoreStep_Unlock)(nil),
 		(*RestoreStep_Cancel)(nil),
 		(*RestoreStep_NamespaceStep)(nil),
+		(*RestoreStep_StandbyStep)(nil),
 	}
 	file_internal_wire_backup_proto_msgTypes[10].OneofWrappers = []any{
 		(*NamespaceRestoreStep_Start)(nil),

@@ -337,6 +337,15 @@ func (m *RestoreStep_NamespaceStep) CloneVT() isRestoreStep_Action {
 	return r
 }
 
+func (m *RestoreStep_StandbyStep) CloneVT() isRestoreStep_Action {
+	if m == nil {
+		return (*RestoreStep_StandbyStep)(nil)
+	}
+	r := new(RestoreStep_StandbyStep)
+	r.StandbyStep = m.StandbyStep.CloneVT()
+	return r
+}
+
 func (m *RestoreLock) CloneVT() *RestoreLock {
 	if m == nil {
 		return (*RestoreLock)(nil)
@@ -429,6 +438,7 @@ func (m *RestoreStart) CloneVT() *RestoreStart {
 	r.MinLastVersion = m.MinLastVersion
 	r.MinRequestWatermarkMs = m.MinRequestWatermarkMs
 	r.DiscardedBackupId = m.DiscardedBackupId
+	r.Role = m.Role.CloneVT()
 	if rhs := m.ExpectedLastVersion; rhs != nil {
 		tmpVal := *rhs
 		r.ExpectedLastVersion = &tmpVal
@@ -941,6 +951,31 @@ func (this *RestoreStep_NamespaceStep) EqualVT(thatIface isRestoreStep_Action) b
 	return true
 }
 
+func (this *RestoreStep_StandbyStep) EqualVT(thatIface isRestoreStep_Action) bool {
+	that, ok := thatIface.(*RestoreStep_StandbyStep)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.StandbyStep, that.StandbyStep; p != q {
+		if p == nil {
+			p = &StandbyStep{}
+		}
+		if q == nil {
+			q = &StandbyStep{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *RestoreLock) EqualVT(that *RestoreLock) bool {
 	if this == that {
 		return true
@@ -1106,6 +1141,9 @@ func (this *RestoreStart) EqualVT(that *RestoreStart) bool {
 		return false
 	}
 	if this.DiscardedBackupId != that.DiscardedBackupId {
+		return false
+	}
+	if !this.Role.EqualVT(that.Role) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1953,6 +1991,27 @@ func (m *RestoreStep_NamespaceStep) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	}
 	return len(dAtA) - i, nil
 }
+func (m *RestoreStep_StandbyStep) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RestoreStep_StandbyStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.StandbyStep != nil {
+		size, err := m.StandbyStep.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
 func (m *RestoreLock) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2152,6 +2211,18 @@ func (m *RestoreStart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Role != nil {
+		size, err := m.Role.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.DiscardedBackupId != 0 {
 		i -= 8
@@ -2578,6 +2649,18 @@ func (m *RestoreStep_NamespaceStep) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *RestoreStep_StandbyStep) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.StandbyStep != nil {
+		l = m.StandbyStep.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *RestoreLock) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2684,6 +2767,10 @@ func (m *RestoreStart) SizeVT() (n int) {
 	}
 	if m.DiscardedBackupId != 0 {
 		n += 9
+	}
+	if m.Role != nil {
+		l = m.Role.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4608,6 +4695,47 @@ func (m *RestoreStep) UnmarshalVT(dAtA []byte) error {
 				m.Action = &RestoreStep_NamespaceStep{NamespaceStep: v}
 			}
 			iNdEx = postIndex
+		case 480:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyStep", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*RestoreStep_StandbyStep); ok {
+				if err := oneof.StandbyStep.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &StandbyStep{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Action = &RestoreStep_StandbyStep{StandbyStep: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5123,6 +5251,42 @@ func (m *RestoreStart) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DiscardedBackupId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 480:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Role", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Role == nil {
+				m.Role = &ShardRole{}
+			}
+			if err := m.Role.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7097,6 +7261,47 @@ func (m *RestoreStep) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Action = &RestoreStep_NamespaceStep{NamespaceStep: v}
 			}
 			iNdEx = postIndex
+		case 480:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyStep", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*RestoreStep_StandbyStep); ok {
+				if err := oneof.StandbyStep.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &StandbyStep{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Action = &RestoreStep_StandbyStep{StandbyStep: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7611,6 +7816,42 @@ func (m *RestoreStart) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DiscardedBackupId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 480:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Role", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Role == nil {
+				m.Role = &ShardRole{}
+			}
+			if err := m.Role.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -437,7 +437,7 @@ type ChangeQuery struct {
 	Positions []*ChangePosition `protobuf:"bytes,1,rep,name=positions,proto3" json:"positions,omitempty"`
 	// Selects the changes of the operation's partition_key. There is one position, with its hash.
 	IsPartition bool `protobuf:"varint,2,opt,name=is_partition,json=isPartition,proto3" json:"is_partition,omitempty"`
-	// Asks for a ChangeLog, of only those hashes that the shard has. No gateway sets it.
+	// Asks for a ChangeLog, of only those hashes that the shard has. No gateway sets it, and a standby's worker leaves it empty.
 	Backup        *BackupReport `protobuf:"bytes,3,opt,name=backup,proto3" json:"backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -573,10 +573,12 @@ type ShardChanges struct {
 	Positions []*ChangePosition `protobuf:"bytes,2,rep,name=positions,proto3" json:"positions,omitempty"`
 	// The positions include every write that was acknowledged before the read.
 	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	// The voters' time before the read, in Unix milliseconds.
-	TimeMs        uint64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The voters' time before the read, in Unix milliseconds. On a standby it is at most the resolved time.
+	TimeMs uint64 `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// With is_complete: no later change has an earlier commit time.
+	MinCommitTimeMs uint64 `protobuf:"varint,480,opt,name=min_commit_time_ms,json=minCommitTimeMs,proto3" json:"min_commit_time_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardChanges) Reset() {
@@ -633,6 +635,13 @@ func (x *ShardChanges) GetIsComplete() bool {
 func (x *ShardChanges) GetTimeMs() uint64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *ShardChanges) GetMinCommitTimeMs() uint64 {
+	if x != nil {
+		return x.MinCommitTimeMs
 	}
 	return 0
 }
@@ -1001,13 +1010,14 @@ const file_internal_wire_changes_proto_rawDesc = "" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12#\n" +
 	"\rworker_number\x18\x02 \x01(\rR\fworkerNumber\x12!\n" +
 	"\fworker_count\x18\x03 \x01(\rR\vworkerCount\x12,\n" +
-	"\x12restorable_time_ms\x18\x04 \x01(\x04R\x10restorableTimeMs\"\x9b\x01\n" +
+	"\x12restorable_time_ms\x18\x04 \x01(\x04R\x10restorableTimeMs\"\xc9\x01\n" +
 	"\fShardChanges\x12\x18\n" +
 	"\achanges\x18\x01 \x01(\fR\achanges\x127\n" +
 	"\tpositions\x18\x02 \x03(\v2\x19.kvgate.v1.ChangePositionR\tpositions\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12\x17\n" +
-	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\xf9\x01\n" +
+	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\x12,\n" +
+	"\x12min_commit_time_ms\x18\xe0\x03 \x01(\x04R\x0fminCommitTimeMs\"\xf9\x01\n" +
 	"\x13EncodedChangeCursor\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +

@@ -208,6 +208,7 @@ func (m *ShardChanges) CloneVT() *ShardChanges {
 	r := new(ShardChanges)
 	r.IsComplete = m.IsComplete
 	r.TimeMs = m.TimeMs
+	r.MinCommitTimeMs = m.MinCommitTimeMs
 	if rhs := m.Changes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -626,6 +627,9 @@ func (this *ShardChanges) EqualVT(that *ShardChanges) bool {
 		return false
 	}
 	if this.TimeMs != that.TimeMs {
+		return false
+	}
+	if this.MinCommitTimeMs != that.MinCommitTimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1238,6 +1242,13 @@ func (m *ShardChanges) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinCommitTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinCommitTimeMs))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.TimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeMs))
 		i--
@@ -1770,6 +1781,9 @@ func (m *ShardChanges) SizeVT() (n int) {
 	}
 	if m.TimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeMs))
+	}
+	if m.MinCommitTimeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinCommitTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3014,6 +3028,25 @@ func (m *ShardChanges) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinCommitTimeMs", wireType)
+			}
+			m.MinCommitTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinCommitTimeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4987,6 +5020,25 @@ func (m *ShardChanges) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinCommitTimeMs", wireType)
+			}
+			m.MinCommitTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinCommitTimeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -213,6 +213,8 @@ const (
 	Code_CODE_CURSOR_INVALID Code = 401
 	// The namespace has no change feed.
 	Code_CODE_FEED_DISABLED Code = 402
+	// The namespace is a standby in this cluster, or is being switched over. This attempt was not applied.
+	Code_CODE_READ_ONLY Code = 480
 )
 
 // Enum value maps for Code.
@@ -241,6 +243,7 @@ var (
 		400: "CODE_CURSOR_EXPIRED",
 		401: "CODE_CURSOR_INVALID",
 		402: "CODE_FEED_DISABLED",
+		480: "CODE_READ_ONLY",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":                  0,
@@ -266,6 +269,7 @@ var (
 		"CODE_CURSOR_EXPIRED":      400,
 		"CODE_CURSOR_INVALID":      401,
 		"CODE_FEED_DISABLED":       402,
+		"CODE_READ_ONLY":           480,
 	}
 )
 
@@ -2623,7 +2627,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x10METHOD_TELEMETRY\x10`\x12\x18\n" +
 	"\x13METHOD_READ_CHANGES\x10\x90\x03\x12\x1b\n" +
 	"\x16METHOD_WAIT_FOR_CHANGE\x10\x91\x03\x12\x1b\n" +
-	"\x16METHOD_READ_CHANGE_LOG\x10\x92\x03*\xc1\x04\n" +
+	"\x16METHOD_READ_CHANGE_LOG\x10\x92\x03*\xd6\x04\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x01\x12\x19\n" +
@@ -2648,7 +2652,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x13CODE_RESULT_EXPIRED\x10\x13\x12\x18\n" +
 	"\x13CODE_CURSOR_EXPIRED\x10\x90\x03\x12\x18\n" +
 	"\x13CODE_CURSOR_INVALID\x10\x91\x03\x12\x17\n" +
-	"\x12CODE_FEED_DISABLED\x10\x92\x03*\xfd\x03\n" +
+	"\x12CODE_FEED_DISABLED\x10\x92\x03\x12\x13\n" +
+	"\x0eCODE_READ_ONLY\x10\xe0\x03*\xfd\x03\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x16\n" +

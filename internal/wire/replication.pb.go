@@ -141,8 +141,10 @@ type ShardState struct {
 	// The version of the last change record, and the size of the records of its hour.
 	LastChangeVersion uint64 `protobuf:"varint,401,opt,name=last_change_version,json=lastChangeVersion,proto3" json:"last_change_version,omitempty"`
 	ChangeHourBytes   uint64 `protobuf:"varint,402,opt,name=change_hour_bytes,json=changeHourBytes,proto3" json:"change_hour_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// One for each namespace that is or was a standby, or the source of a switchover. Both halves of a split inherit them.
+	Roles         []*ShardRole `protobuf:"bytes,480,rep,name=roles,proto3" json:"roles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -362,6 +364,13 @@ func (x *ShardState) GetChangeHourBytes() uint64 {
 		return x.ChangeHourBytes
 	}
 	return 0
+}
+
+func (x *ShardState) GetRoles() []*ShardRole {
+	if x != nil {
+		return x.Roles
+	}
+	return nil
 }
 
 // Intent is a prepared Redis program, which locks its partition until a decision in another partition has applied or is fenced.
@@ -2144,11 +2153,12 @@ var File_internal_wire_replication_proto protoreflect.FileDescriptor
 
 const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/wire/replication.proto\x12\tkvgate.v1\x1a\x19internal/wire/cache.proto\x1a\x1binternal/wire/cluster.proto\x1a\x18internal/wire/data.proto\x1a\x1einternal/wire/feed_state.proto\x1a\x1ainternal/wire/health.proto\x1a\x1dinternal/wire/namespace.proto\"\x8c\x01\n" +
+	"\x1finternal/wire/replication.proto\x12\tkvgate.v1\x1a\x19internal/wire/cache.proto\x1a\x1binternal/wire/cluster.proto\x1a\x18internal/wire/data.proto\x1a\x1einternal/wire/feed_state.proto\x1a\x1ainternal/wire/health.proto\x1a\x1dinternal/wire/namespace.proto\x1a\x1binternal/wire/standby.proto\"\x8c\x01\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12<\n" +
-	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\xfc\t\n" +
+	"\rcluster_state\x18\x03 \x01(\v2\x17.kvgate.v1.ClusterStateR\fclusterState\"\xa9\n" +
+	"\n" +
 	"\n" +
 	"ShardState\x120\n" +
 	"\x05shard\x18\x01 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12#\n" +
@@ -2182,7 +2192,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\tcache_log\x18\xad\x02 \x01(\v2\x13.kvgate.v1.CacheLogR\bcacheLog\x12,\n" +
 	"\x05feeds\x18\x90\x03 \x01(\v2\x15.kvgate.v1.ShardFeedsR\x05feeds\x12/\n" +
 	"\x13last_change_version\x18\x91\x03 \x01(\x04R\x11lastChangeVersion\x12+\n" +
-	"\x11change_hour_bytes\x18\x92\x03 \x01(\x04R\x0fchangeHourBytes\"\xbc\x02\n" +
+	"\x11change_hour_bytes\x18\x92\x03 \x01(\x04R\x0fchangeHourBytes\x12+\n" +
+	"\x05roles\x18\xe0\x03 \x03(\v2\x14.kvgate.v1.ShardRoleR\x05roles\"\xbc\x02\n" +
 	"\x06Intent\x12\x19\n" +
 	"\bkey_hash\x18\x01 \x01(\x06R\akeyHash\x12!\n" +
 	"\fnamespace_id\x18\x02 \x01(\rR\vnamespaceId\x12#\n" +
@@ -2389,15 +2400,16 @@ var file_internal_wire_replication_proto_goTypes = []any{
 	(*CacheGrants)(nil),          // 25: kvgate.v1.CacheGrants
 	(*CacheLog)(nil),             // 26: kvgate.v1.CacheLog
 	(*ShardFeeds)(nil),           // 27: kvgate.v1.ShardFeeds
-	(*ShardKey)(nil),             // 28: kvgate.v1.ShardKey
-	(*HashRange)(nil),            // 29: kvgate.v1.HashRange
-	(*LoadPosition)(nil),         // 30: kvgate.v1.LoadPosition
-	(*Request)(nil),              // 31: kvgate.v1.Request
-	(*NamespaceSet)(nil),         // 32: kvgate.v1.NamespaceSet
-	(*FeedSettings)(nil),         // 33: kvgate.v1.FeedSettings
-	(*Node)(nil),                 // 34: kvgate.v1.Node
-	(NodeCondition)(0),           // 35: kvgate.v1.NodeCondition
-	(*CachePosition)(nil),        // 36: kvgate.v1.CachePosition
+	(*ShardRole)(nil),            // 28: kvgate.v1.ShardRole
+	(*ShardKey)(nil),             // 29: kvgate.v1.ShardKey
+	(*HashRange)(nil),            // 30: kvgate.v1.HashRange
+	(*LoadPosition)(nil),         // 31: kvgate.v1.LoadPosition
+	(*Request)(nil),              // 32: kvgate.v1.Request
+	(*NamespaceSet)(nil),         // 33: kvgate.v1.NamespaceSet
+	(*FeedSettings)(nil),         // 34: kvgate.v1.FeedSettings
+	(*Node)(nil),                 // 35: kvgate.v1.Node
+	(NodeCondition)(0),           // 36: kvgate.v1.NodeCondition
+	(*CachePosition)(nil),        // 37: kvgate.v1.CachePosition
 }
 var file_internal_wire_replication_proto_depIdxs = []int32{
 	21, // 0: kvgate.v1.NodeIdentity.cluster_state:type_name -> kvgate.v1.ClusterState
@@ -2410,42 +2422,43 @@ var file_internal_wire_replication_proto_depIdxs = []int32{
 	25, // 7: kvgate.v1.ShardState.cache_grants:type_name -> kvgate.v1.CacheGrants
 	26, // 8: kvgate.v1.ShardState.cache_log:type_name -> kvgate.v1.CacheLog
 	27, // 9: kvgate.v1.ShardState.feeds:type_name -> kvgate.v1.ShardFeeds
-	28, // 10: kvgate.v1.Intent.shard_key:type_name -> kvgate.v1.ShardKey
-	29, // 11: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
-	30, // 12: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
-	22, // 13: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
-	15, // 14: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.MinLogPosition
-	31, // 15: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
-	32, // 16: kvgate.v1.Command.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
-	33, // 17: kvgate.v1.Command.feeds:type_name -> kvgate.v1.FeedSettings
-	22, // 18: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
-	22, // 19: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
-	8,  // 20: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
-	34, // 21: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
-	35, // 22: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
-	35, // 23: kvgate.v1.Heartbeat.reported_condition:type_name -> kvgate.v1.NodeCondition
-	10, // 24: kvgate.v1.Heartbeat.commit_notices:type_name -> kvgate.v1.CommitNotice
-	8,  // 25: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
-	12, // 26: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
-	13, // 27: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
-	16, // 28: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
-	17, // 29: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
-	22, // 30: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
-	14, // 31: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
-	15, // 32: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.MinLogPosition
-	22, // 33: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
-	22, // 34: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
-	15, // 35: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
-	15, // 36: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
-	8,  // 37: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
-	36, // 38: kvgate.v1.ConfirmTermsResponse.cache_position:type_name -> kvgate.v1.CachePosition
-	8,  // 39: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
-	1,  // 40: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	28, // 10: kvgate.v1.ShardState.roles:type_name -> kvgate.v1.ShardRole
+	29, // 11: kvgate.v1.Intent.shard_key:type_name -> kvgate.v1.ShardKey
+	30, // 12: kvgate.v1.RestoreState.loaded_ranges:type_name -> kvgate.v1.HashRange
+	31, // 13: kvgate.v1.RestoreState.last_loads:type_name -> kvgate.v1.LoadPosition
+	22, // 14: kvgate.v1.Tombstone.shard:type_name -> kvgate.v1.ShardDescriptor
+	15, // 15: kvgate.v1.Tombstone.floor:type_name -> kvgate.v1.MinLogPosition
+	32, // 16: kvgate.v1.Command.requests:type_name -> kvgate.v1.Request
+	33, // 17: kvgate.v1.Command.dropped_namespaces:type_name -> kvgate.v1.NamespaceSet
+	34, // 18: kvgate.v1.Command.feeds:type_name -> kvgate.v1.FeedSettings
+	22, // 19: kvgate.v1.ConfigurationChange.shard:type_name -> kvgate.v1.ShardDescriptor
+	22, // 20: kvgate.v1.ConfigurationChange.child:type_name -> kvgate.v1.ShardDescriptor
+	8,  // 21: kvgate.v1.Heartbeat.envelope:type_name -> kvgate.v1.Envelope
+	35, // 22: kvgate.v1.Heartbeat.moved_nodes:type_name -> kvgate.v1.Node
+	36, // 23: kvgate.v1.Heartbeat.condition:type_name -> kvgate.v1.NodeCondition
+	36, // 24: kvgate.v1.Heartbeat.reported_condition:type_name -> kvgate.v1.NodeCondition
+	10, // 25: kvgate.v1.Heartbeat.commit_notices:type_name -> kvgate.v1.CommitNotice
+	8,  // 26: kvgate.v1.PeerBatch.envelope:type_name -> kvgate.v1.Envelope
+	12, // 27: kvgate.v1.PeerBatch.messages:type_name -> kvgate.v1.PeerMessage
+	13, // 28: kvgate.v1.PeerMessage.raft:type_name -> kvgate.v1.RaftMessage
+	16, // 29: kvgate.v1.PeerMessage.floor_query:type_name -> kvgate.v1.FloorQuery
+	17, // 30: kvgate.v1.PeerMessage.floor_answer:type_name -> kvgate.v1.FloorAnswer
+	22, // 31: kvgate.v1.PeerMessage.removal_proof:type_name -> kvgate.v1.ShardDescriptor
+	14, // 32: kvgate.v1.RaftMessage.entries:type_name -> kvgate.v1.LogEntry
+	15, // 33: kvgate.v1.FloorAnswer.floor:type_name -> kvgate.v1.MinLogPosition
+	22, // 34: kvgate.v1.FloorAnswer.committed:type_name -> kvgate.v1.ShardDescriptor
+	22, // 35: kvgate.v1.FloorAnswer.pending:type_name -> kvgate.v1.ShardDescriptor
+	15, // 36: kvgate.v1.FloorAnswer.committed_floor:type_name -> kvgate.v1.MinLogPosition
+	15, // 37: kvgate.v1.FloorAnswer.log_floor:type_name -> kvgate.v1.MinLogPosition
+	8,  // 38: kvgate.v1.ConfirmTermsRequest.envelope:type_name -> kvgate.v1.Envelope
+	37, // 39: kvgate.v1.ConfirmTermsResponse.cache_position:type_name -> kvgate.v1.CachePosition
+	8,  // 40: kvgate.v1.SnapshotChunk.envelope:type_name -> kvgate.v1.Envelope
+	1,  // 41: kvgate.v1.SnapshotChunk.state:type_name -> kvgate.v1.ShardState
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_replication_proto_init() }
@@ -2459,6 +2472,7 @@ func file_internal_wire_replication_proto_init() {
 	file_internal_wire_feed_state_proto_init()
 	file_internal_wire_health_proto_init()
 	file_internal_wire_namespace_proto_init()
+	file_internal_wire_standby_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
