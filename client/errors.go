@@ -45,6 +45,9 @@ var (
 	ErrCursorInvalid = errors.New("kvgate: change cursor is invalid")
 	ErrFeedDisabled  = errors.New("kvgate: the namespace has no change feed")
 
+	// ErrReadOnly means that the namespace is a standby in this cluster, or is being switched over. The write was not applied.
+	ErrReadOnly = errors.New("kvgate: the namespace is read-only in this cluster")
+
 	// ErrClosed is the cause of a call that Client.Close ended or prevented.
 	ErrClosed = errors.New("kvgate: client is closed")
 )
@@ -122,6 +125,7 @@ var sentinels = map[Code]error{
 	"cursor_expired":      ErrCursorExpired,
 	"cursor_invalid":      ErrCursorInvalid,
 	"feed_disabled":       ErrFeedDisabled,
+	"read_only":           ErrReadOnly,
 	"overloaded":          ErrOverloaded,
 	"unavailable":         ErrUnavailable,
 	"outcome_unknown":     ErrOutcomeUnknown,

@@ -51,7 +51,7 @@ func (c *Cluster) VisitRowsWithCursor(
 		if source.State.Feeds.FindFeed(namespace.Id) == nil {
 			return fmt.Errorf("namespace=%q: %w", namespace.Name, ErrFeedDisabled)
 		}
-		source.NowMs = source.State.TimeMs
+		source.NowMs = source.State.GetFinalTimeMs(namespace.Id)
 		position := &wire.ChangePosition{First: source.HashRange.First, Last: source.HashRange.Last, Version: source.State.LastVersion}
 		err := source.copyRows(ctx, newSink(), progress)
 		if err != nil {

@@ -176,28 +176,37 @@ func (r *restoration) applyToRange(ctx context.Context, hashRange *wire.HashRang
 	return nil
 }
 
-// applyToPrefix applies a step to the shard of the first hash, unless that has finished the restore. It returns the last hash
-// that it covered and the value of the step's result. Each attempt builds the step again, because a split can shorten the prefix.
+// applyToPrefix is Cluster.applyToPrefix, except that it skips a shard that has finished the restore.
 func (r *restoration) applyToPrefix(
 	ctx context.Context, restoreID uint32, hashRange *wire.HashRange, newStep func(last uint64) (*wire.NamespaceRestoreStep, error),
 ) (last uint64, resultValue []byte, err error) {
 	if finished := r.survey.findFinishedRange(restoreID, hashRange.First); finished != nil {
 		return min(finished.Last, hashRange.Last), nil, nil
 	}
-	err = r.cluster.retryCall(ctx, func() (*wire.Result, error) {
-		shardLast, address := r.cluster.findRoute(hashRange.First)
+	return r.cluster.applyToPrefix(ctx, hashRange, func(last uint64) (*wire.RestoreStep, error) {
+		step, err := newStep(last)
+		return &wire.RestoreStep{BackupId: r.requested.BackupId, Action: &wire.RestoreStep_NamespaceStep{NamespaceStep: step}}, err
+	})
+}
+
+// applyToPrefix applies a step to the shard of the first hash. It returns the last hash that it covered and the value of the step's
+// result. Each attempt builds the step again, because a split can shorten the prefix.
+func (c *Cluster) applyToPrefix(
+	ctx context.Context, hashRange *wire.HashRange, newStep func(last uint64) (*wire.RestoreStep, error),
+) (last uint64, resultValue []byte, err error) {
+	err = c.retryCall(ctx, func() (*wire.Result, error) {
+		shardLast, address := c.findRoute(hashRange.First)
 		last = min(shardLast, hashRange.Last)
 		step, err := newStep(last)
 		if err != nil {
 			return nil, err
 		}
-		outer := &wire.RestoreStep{BackupId: r.requested.BackupId, Action: &wire.RestoreStep_NamespaceStep{NamespaceStep: step}}
-		result, err := r.cluster.sendRestoreStep(ctx, address, &wire.HashRange{First: hashRange.First, Last: last}, outer)
+		result, err := c.sendRestoreStep(ctx, address, &wire.HashRange{First: hashRange.First, Last: last}, step)
 		resultValue = result.GetValue()
 		return result, err
 	})
 	if err != nil {
-		return 0, nil, fmt.Errorf("restore from hash=%016x: %w", hashRange.First, err)
+		return 0, nil, fmt.Errorf("write from hash=%016x: %w", hashRange.First, err)
 	}
 	return last, resultValue, nil
 }

@@ -83,21 +83,27 @@ func (w *logWriter) copyChanges(ctx context.Context, report *wire.BackupReport, 
 
 func (r *logRound) readPage(ctx context.Context, hashRange *wire.HashRange) (*wire.ShardChanges, error) {
 	query := &wire.ChangeQuery{Positions: wire.ClipPositions(r.positions, hashRange.First, hashRange.Last), Backup: r.report}
+	return r.cluster.readChangeLog(ctx, &wire.Namespace{Id: r.header.NamespaceID, ShardKey: r.header.ShardKey}, query)
+}
+
+// readChangeLog returns a page from the shard of the query's first hash.
+func (c *Cluster) readChangeLog(ctx context.Context, namespace *wire.Namespace, query *wire.ChangeQuery) (*wire.ShardChanges, error) {
+	firstHash := query.Positions[0].First
 	value, err := query.MarshalVT()
 	if err != nil {
 		return nil, err
 	}
 	request := &wire.Request{
-		ClusterId: r.cluster.ID(), NamespaceId: r.header.NamespaceID, ShardKey: r.header.ShardKey, Tenant: backupTenant,
+		ClusterId: c.ID(), NamespaceId: namespace.Id, ShardKey: namespace.ShardKey, Tenant: backupTenant,
 		Operations: []*wire.Operation{{
 			Type: wire.OpReadChanges, PartitionKey: []byte(backupTenant), Value: value,
-			Options: &wire.OperationOptions{HashRange: &wire.HashRange{First: hashRange.First, Last: hashRange.First}},
+			Options: &wire.OperationOptions{HashRange: &wire.HashRange{First: firstHash, Last: firstHash}},
 		}},
 	}
 	var result *wire.Result
-	err = r.cluster.retryCall(ctx, func() (_ *wire.Result, err error) {
-		_, address := r.cluster.findRoute(hashRange.First)
-		result, err = r.cluster.executeOperation(ctx, address, wire.Method_METHOD_READ_CHANGE_LOG, request)
+	err = c.retryCall(ctx, func() (_ *wire.Result, err error) {
+		_, address := c.findRoute(firstHash)
+		result, err = c.executeOperation(ctx, address, wire.Method_METHOD_READ_CHANGE_LOG, request)
 		return result, err
 	})
 	page := &wire.ShardChanges{}
@@ -108,7 +114,7 @@ func (r *logRound) readPage(ctx context.Context, hashRange *wire.HashRange) (*wi
 		err = errors.New("the page has no position")
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read the changes from hash=%016x: %w", hashRange.First, err)
+		return nil, fmt.Errorf("read the changes from hash=%016x: %w", firstHash, err)
 	}
 	return page, nil
 }
@@ -136,14 +142,19 @@ func (r *logRound) addPage(ctx context.Context, covered *wire.HashRange, page *w
 		return err
 	}
 	r.changes = append(r.changes, encoded...)
-	positions := append(wire.ClipPositions(r.positions, 0, covered.First-1), page.Positions...)
-	if rest := cutRange(r.worker.getHashRange(), covered.Last); rest != nil {
-		positions = append(positions, wire.ClipPositions(r.positions, rest.First, rest.Last)...)
-	}
-	if r.positions, err = wire.SortPositions(positions); err != nil || len(r.changes) < fileBytes {
+	if r.positions, err = replacePositions(r.positions, page.Positions); err != nil || len(r.changes) < fileBytes {
 		return err
 	}
 	return r.writeIndex(ctx, 0)
+}
+
+// replacePositions returns positions with replacement, which tiles one range, in place of their part of that range.
+func replacePositions(positions, replacement []*wire.ChangePosition) ([]*wire.ChangePosition, error) {
+	replaced := append(wire.ClipPositions(positions, 0, replacement[0].First-1), replacement...)
+	if rest := cutRange(newFullRange(), replacement[len(replacement)-1].Last); rest != nil {
+		replaced = append(replaced, wire.ClipPositions(positions, rest.First, rest.Last)...)
+	}
+	return wire.SortPositions(replaced)
 }
 
 // writeIndex writes the files first, so that a restore finds the erasures of every index that it can see.

@@ -30,6 +30,8 @@ type Reader struct {
 	buffers sync.Pool
 	// pointInTime is nil unless the parts come from a continuous backup.
 	pointInTime *pointInTime
+	// live is nil unless they come from a running cluster.
+	live *liveSource
 }
 
 // Open reads and checks the manifest. The caller must Close the result.
@@ -161,6 +163,9 @@ func runConcurrently(ctx context.Context, count, parallelism int, run func(ctx c
 func (r *Reader) readPart(ctx context.Context, listed *part, progress *Progress, visit func(*wire.BackupEntries) error) error {
 	if r.pointInTime != nil {
 		return r.pointInTime.readPart(ctx, listed, progress, visit)
+	}
+	if r.live != nil {
+		return r.live.readPart(ctx, listed, progress, visit)
 	}
 	var index partIndex
 	if err := readDocument(ctx, r.store, listed.getIndexName(), &index); err != nil {

@@ -215,6 +215,9 @@ func (r *restoration) refuseNonEmptyCluster(ctx context.Context, config *wire.Cl
 		}
 		refusal = fmt.Errorf("%w; the interrupted restore of backup_id=%016x is discarded", refusal, restore.BackupId)
 	}
+	if r.source.live != nil {
+		return fmt.Errorf("%w, and is no standby of the source; delete it with 'kvgate namespace drop' first", refusal)
+	}
 	return fmt.Errorf("%w; restore into a new cluster, or under a new name with --into-namespace", refusal)
 }
 
@@ -258,6 +261,9 @@ func (r *restoration) startShards(ctx context.Context, shards []*wire.OpenRangeR
 			LoadedNamespaces: loaded, ReplacedNamespaces: r.reserved.ReplacedNamespaces, MinLastVersion: lastVersion,
 			MinRequestWatermarkMs: watermarkMs, DiscardedBackupId: state.Restore.GetBackupId(),
 		}
+		if live := r.source.live; live != nil {
+			start.Role = live.buildRole(r.reserved.Namespaces[0].Namespace.Id, state.Shard.HashRange)
+		}
 		if r.reserved.ReplacedNamespaces != nil || r.reserved.IsPublished {
 			start.ExpectedLastVersion = &state.LastVersion
 		}
@@ -274,12 +280,12 @@ func computeVersionFloor(lastVersion uint64, backupStartedAt, now time.Time) uin
 }
 
 func (r *restoration) listPendingParts(worker Worker) []*part {
-	return r.survey.selectPendingParts(r.reserved.GetId(), selectShare(worker, r.source.manifest.Parts))
+	return r.survey.selectPendingParts(r.reserved.GetId(), r.source.selectParts(worker))
 }
 
 func (r *restoration) loadParts(ctx context.Context) error {
 	pending := r.listPendingParts(r.Worker)
-	r.progress.startParts("restore", selectShare(r.Worker, r.source.manifest.Parts), pending)
+	r.progress.startParts("restore", r.source.selectParts(r.Worker), pending)
 	// Neighboring parts go to the same shard, so hash order would use few nodes at a time.
 	rand.Shuffle(len(pending), func(i, j int) { pending[i], pending[j] = pending[j], pending[i] })
 	restoreID := r.reserved.Id

@@ -164,6 +164,11 @@ func (s *snapshot) checkRestored(namespaces *wire.NamespaceSet) error {
 				ErrConflict, s.State.Shard.ShardId, restore.LoadedNamespaces.Bounds[0])
 		}
 	}
+	for _, role := range s.State.Roles {
+		if role.IsSeeding && namespaces.Contains(role.NamespaceId) {
+			return fmt.Errorf("%w: the standby with namespace_id=%d is still being seeded", ErrConflict, role.NamespaceId)
+		}
+	}
 	return nil
 }
 

@@ -100,6 +100,8 @@ func classifyClientError(err *client.Error) (exitCode int, advice string) {
 		return exitConflict, "An earlier command with this --request-id was applied, and this one changed nothing. 'kvgate get' shows the current value."
 	case errors.Is(err, client.ErrCursorExpired), errors.Is(err, client.ErrCursorInvalid), errors.Is(err, client.ErrFeedDisabled):
 		return exitConflict, ""
+	case errors.Is(err, client.ErrReadOnly):
+		return exitConflict, "Nothing was changed. Write to the primary cluster, or see 'kvgate promote --help'."
 	case errors.Is(err, client.ErrNotAnInteger), errors.Is(err, client.ErrIntegerOverflow):
 		return exitConflict, "Nothing was changed. 'kvgate get' shows the current value."
 	}

@@ -84,6 +84,7 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 		newShardCommand(), newCredentialsCommand(), newTokenCommand(), newConfigCommand(), newNamespaceCommand())
 	addGroup("Backup and bulk transfer:", newBackupCommand(), newRestoreCommand(), newImportCommand(), newImportRedisCommand(),
 		newExportCommand(), newChangesCommand(), newCompareCommand(), newCompareRedisCommand())
+	addGroup("Standby clusters:", newReplicateCommand(), newPromoteCommand())
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
 		if strings.HasPrefix(err.Error(), "unknown shorthand flag") {
 			return fmt.Errorf("%w (put -- before an argument that starts with -)", err)

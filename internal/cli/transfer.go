@@ -83,21 +83,30 @@ func (f *transferFlags) runTransfer(command *cobra.Command, transfer func(contex
 // runStorageTransfer is runTransfer with a connection to the storage nodes.
 func (f *transferFlags) runStorageTransfer(command *cobra.Command, transfer func(context.Context, *backup.Cluster, *transport.Pool) error) error {
 	return f.runTransfer(command, func(ctx context.Context) error {
-		connection, err := f.connectAdmin(ctx)
+		cluster, pool, err := f.connectStorage(ctx, &f.clientFlags)
 		if err != nil {
 			return err
 		}
-		pool := connection.pool
 		defer pool.Close()
-		cluster, err := backup.Connect(ctx, pool, adminclient.ListLiveAddresses(connection.status), backup.Options{
-			Parallelism: f.parallelism, CallTimeout: f.timeout, RetryTimeout: f.retryTimeout, MaxBytesPerSecond: int64(f.maxRate),
-			SkipsAbandonedShards: f.skipsAbandonedShards,
-		})
-		if err != nil {
-			return classifyTransferError(err, "Nothing was changed. 'kvgate status' shows what shard 0, which has the cluster state, waits for.")
-		}
 		return transfer(ctx, cluster, pool)
 	})
+}
+
+// connectStorage connects to the storage nodes of the cluster that selection names. The caller must close the pool.
+func (f *transferFlags) connectStorage(ctx context.Context, selection *clientFlags) (*backup.Cluster, *transport.Pool, error) {
+	connection, err := selection.connectAdmin(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	cluster, err := backup.Connect(ctx, connection.pool, adminclient.ListLiveAddresses(connection.status), backup.Options{
+		Parallelism: f.parallelism, CallTimeout: f.timeout, RetryTimeout: f.retryTimeout, MaxBytesPerSecond: int64(f.maxRate),
+		SkipsAbandonedShards: f.skipsAbandonedShards,
+	})
+	if err != nil {
+		connection.pool.Close()
+		return nil, nil, classifyTransferError(err, "Nothing was changed. 'kvgate status' shows what shard 0, which has the cluster state, waits for.")
+	}
+	return cluster, connection.pool, nil
 }
 
 func printProgress(ctx context.Context, output io.Writer, progress *backup.Progress) {

@@ -680,12 +680,12 @@ components:
             allOf: [{$ref: "#/components/schemas/Problem"}]
             properties: {code: {type: string, enum: [request_timeout]}}
     Conflict:
-      description: The request ID is resolved as not applied, or the increment is not possible.
+      description: The request ID is resolved as not applied, the increment is not possible, or the namespace is a standby.
       content:
         application/problem+json:
           schema:
             allOf: [{$ref: "#/components/schemas/Problem"}]
-            properties: {code: {type: string, enum: [request_fenced, not_an_integer, integer_overflow]}}
+            properties: {code: {type: string, enum: [request_fenced, not_an_integer, integer_overflow, read_only]}}
     Gone:
       description: >-
         This attempt was not applied. With `request_id_expired` the ID is too old, and an earlier attempt may have been applied.
@@ -802,6 +802,7 @@ components:
             - cursor_expired
             - cursor_invalid
             - feed_disabled
+            - read_only
             - condition_failed
             - too_large
             - request_id_conflict

@@ -92,7 +92,7 @@ func getHTTPStatus(code wire.Code) int {
 		return http.StatusForbidden
 	case wire.CodeNotFound, wire.CodeNamespaceNotFound:
 		return http.StatusNotFound
-	case wire.CodeRequestFenced, wire.CodeNotAnInteger, wire.CodeIntegerOverflow, wire.CodeFeedDisabled:
+	case wire.CodeRequestFenced, wire.CodeNotAnInteger, wire.CodeIntegerOverflow, wire.CodeFeedDisabled, wire.CodeReadOnly:
 		return http.StatusConflict
 	case wire.CodeRequestIDExpired, wire.CodeResultExpired, wire.CodeCursorExpired, wire.CodeCursorInvalid:
 		return http.StatusGone

@@ -221,7 +221,7 @@ func (b *Batch) getRow(key []byte) (layout.Row, error) {
 	}
 	stored = b.view.auxiliary.resolveRowAt(key, stored)
 	// No meter may count a dead row, so each large one is loaded only once.
-	if len(stored.Value) >= minDeletedExpiredBytes && stored.IsExpired(b.state.TimeMs) {
+	if len(stored.Value) >= minDeletedExpiredBytes && stored.IsExpired(b.state.GetFinalTimeMs(layout.GetNamespaceID(key))) {
 		b.getBatchRows().setRow(bytes.Clone(key), layout.Row{})
 	}
 	return stored, nil

@@ -23,7 +23,7 @@ func NeedsMark(state *wire.ShardState, namespaceID uint32, operation *wire.Opera
 	case grants.IsEmpty() || !operation.IsWrite() || operation.Type == wire.OpResolve:
 		return false
 	case operation.Type == wire.OpRestore:
-		return blocksGrantedNamespace(grants, operation)
+		return changesGrantedPartition(grants, operation)
 	case !grants.Contains(namespaceID, operation.PartitionKey) || operation.HasRedisEnvelope(wire.RedisCancelEnvelope):
 		return false
 	}
@@ -35,11 +35,15 @@ func NeedsMark(state *wire.ShardState, namespaceID uint32, operation *wire.Opera
 	return own == nil || !own.IsWrite()
 }
 
-// blocksGrantedNamespace takes a restore step. The steps after the start change only namespaces in which every read is refused.
-func blocksGrantedNamespace(grants *wire.CacheGrants, operation *wire.Operation) bool {
+// changesGrantedPartition takes a restore step. Those between its start and finish change only namespaces in which every read is refused.
+func changesGrantedPartition(grants *wire.CacheGrants, operation *wire.Operation) bool {
 	var step wire.RestoreStep
-	if step.UnmarshalVTUnsafe(operation.Value) != nil || step.GetNamespaceStep() == nil {
+	if step.UnmarshalVTUnsafe(operation.Value) != nil || step.GetNamespaceStep() == nil && step.GetStandbyStep() == nil {
 		return true
+	}
+	if step.GetStandbyStep() != nil {
+		keys, isComplete := ListGrantedPartitions(grants, step.GetStandbyStep())
+		return len(keys) > 0 || !isComplete
 	}
 	start := step.GetNamespaceStep().GetStart()
 	return grants.Intersects(start.GetLoadedNamespaces()) || grants.Intersects(start.GetReplacedNamespaces())

@@ -118,7 +118,10 @@ func (v *view) executeChangeRead(namespaceID uint32, step readStep, budget *resp
 		page.Positions = append(page.Positions, wire.ClipPositions(query.Positions, lastHash+1, math.MaxUint64)...)
 		page.IsComplete = false
 	}
-	page.TimeMs = call.NowMs
+	page.TimeMs = min(call.NowMs, state.GetResolvedTimeMs(namespaceID))
+	if reader.isLog {
+		page.MinCommitTimeMs = state.GetFinalTimeMs(namespaceID)
+	}
 	if refusal := call.reserveReply(page.SizeVT()); refusal != nil {
 		setResult(call.Result, refusal)
 		return nil

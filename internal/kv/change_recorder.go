@@ -21,8 +21,10 @@ type changeRecorder struct {
 	startVersion uint64
 	isPurge      bool
 	isRedis      bool
-	effects      []rowEffect
-	requests     []recordedRequest
+	// original is nil unless the write is a copy, which keeps the times of that change.
+	original *wire.LoggedChange
+	effects  []rowEffect
+	requests []recordedRequest
 	// savepointIndex is the first effect that undoEffects removes.
 	savepointIndex int
 	// indexByKey has the last put or delete of each row from savepointIndex on. It is empty while there is only one.
@@ -251,6 +253,11 @@ func (b *Batch) storeChange(isContinued bool) error {
 	c.change.CommitTimeMs = b.state.TimeMs
 	c.change.IsContinued = isContinued
 	c.details.LaterClockMs = b.laterClockMs
+	if c.original != nil {
+		c.change.CommitTimeMs = c.original.Change.CommitTimeMs
+		c.change.IsContinued = isContinued || c.original.Change.IsContinued && c.original.PurgeVersion == 0
+		c.details.LaterClockMs = c.original.Details.LaterClockMs
+	}
 	position := getBucketPosition(c.target.hash, b.state.Shard.HashRange)
 	extended := appendChangeKey(b.memory.encoded, b.enterChangeHour(), position, c.target.namespaceID, c.change.Version)
 	key := b.memory.keepAppended(binary.BigEndian.AppendUint64(extended, c.target.hash))
@@ -286,4 +293,5 @@ func (c *changeRecorder) reset() {
 	clear(c.requests)
 	c.requests = c.requests[:0]
 	c.target = partition{}
+	c.original = nil
 }

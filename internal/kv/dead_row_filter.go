@@ -23,10 +23,12 @@ type deadRowFilter struct {
 }
 
 func (f *deadRowFilter) isDead(key []byte, stored layout.Row) (bool, error) {
+	namespaceID := layout.GetNamespaceID(key)
+	timeMs := f.state.GetFinalTimeMs(namespaceID)
 	// A restore may load elements before their header.
-	if namespaceID := layout.GetNamespaceID(key); !wire.IsListNamespace(namespaceID) || f.state.IsRestoring(namespaceID) {
+	if !wire.IsListNamespace(namespaceID) || f.state.IsRestoring(namespaceID) {
 		resolved, err := f.resolveRow(key, stored)
-		return resolved.IsExpired(f.state.TimeMs), err
+		return resolved.IsExpired(timeMs), err
 	}
 	decoded, err := decodeDataKey(key)
 	if err != nil {
@@ -34,12 +36,12 @@ func (f *deadRowFilter) isDead(key []byte, stored layout.Row) (bool, error) {
 	}
 	row := rediscmd.DecodeListRowKey(decoded.name, decoded.suffix)
 	if !row.IsElement {
-		return stored.IsExpired(f.state.TimeMs), nil
+		return stored.IsExpired(timeMs), nil
 	}
 	if err := f.loadHeader(key[:len(key)-len(decoded.suffix)+len(row.HeaderSortKey)]); err != nil {
 		return false, err
 	}
-	return !f.header.IsLive(f.state.TimeMs) || !rediscmd.DecodeListExtent(f.header.Value).Contains(row.Position), nil
+	return !f.header.IsLive(timeMs) || !rediscmd.DecodeListExtent(f.header.Value).Contains(row.Position), nil
 }
 
 // examineKey takes a row or the record of an opaque ID. version tells its value from later ones, and expiresAtMs is its
@@ -54,7 +56,8 @@ func (f *deadRowFilter) examineKey(key, value []byte) (version, expiresAtMs uint
 		return 0, 0, false, err
 	}
 	resolved, err := f.resolveRow(key, stored)
-	if isDead = resolved.IsExpired(f.state.TimeMs); err == nil && wire.IsListNamespace(layout.GetNamespaceID(key)) {
+	namespaceID := layout.GetNamespaceID(key)
+	if isDead = resolved.IsExpired(f.state.GetFinalTimeMs(namespaceID)); err == nil && wire.IsListNamespace(namespaceID) {
 		isDead, err = f.isDead(key, stored)
 	}
 	return stored.Version, resolved.ExpiresAtMs, isDead && err == nil, err

@@ -85,7 +85,9 @@ func getSweepTimeMs(state *wire.ShardState, key []byte, expiresAtMs uint64) uint
 	if expiresAtMs == 0 {
 		return 0
 	}
-	expiresAtMs = min(max(expiresAtMs, state.TimeMs+1), math.MaxInt64)
+	// The expiry of a standby's row is final later, by about the lag.
+	lagMs := min(state.TimeMs-state.GetFinalTimeMs(namespaceID), hourMs)
+	expiresAtMs = min(max(expiresAtMs, state.TimeMs+1+lagMs), math.MaxInt64)
 	if isHeader {
 		// It can end millions of rows at once, which every scan passes until they are deleted.
 		return roundSweepTime(state, expiresAtMs, minSweepRoundingMs)

@@ -130,14 +130,21 @@ func (r *redisRows) SetHashExpiry(prefix []byte, expiresAtMs uint64) {
 	if r.chargeRowKey(r.target, prefix) == nil {
 		return
 	}
-	b, key := r.step.batch, r.target.encodeAuxiliaryKey(prefix, auxiliaryHashHeader)
-	b.state.HashHeaderNamespaces |= getNamespaceBit(r.target.namespaceID)
-	b.shard.hashHeaderNamespaces.Or(b.state.HashHeaderNamespaces)
-	value := b.getHashHeader(key).buildRenewedValue(b.state.LastVersion+1, b.state.TimeMs)
-	b.putRow(key, layout.Row{ExpiresAtMs: expiresAtMs, Value: value})
-	r.meter.ChargeBytes(len(value))
+	b := r.step.batch
+	b.state.LastVersion++
+	r.meter.ChargeBytes(b.renewHashHeader(r.target, prefix, b.state.LastVersion, expiresAtMs, b.state.TimeMs))
 	// The fields now have a version above startVersion, although their values are not in memory.
 	r.startVersion = math.MaxUint64
+}
+
+// renewHashHeader stores the effect of an EXPIRE or PERSIST with version at timeMs, and returns the length of the header's value.
+func (b *Batch) renewHashHeader(target partition, prefix []byte, version, expiresAtMs, timeMs uint64) (valueBytes int) {
+	key := target.encodeAuxiliaryKey(prefix, auxiliaryHashHeader)
+	b.state.HashHeaderNamespaces |= getNamespaceBit(target.namespaceID)
+	b.shard.hashHeaderNamespaces.Or(b.state.HashHeaderNamespaces)
+	value := b.getHashHeader(key).buildRenewedValue(version, timeMs)
+	b.storeVersionedRow(key, layout.Row{Version: version, ExpiresAtMs: expiresAtMs, Value: value}, timeMs)
+	return len(value)
 }
 
 // HasHashHeader implements rediscmd.Rows.
@@ -162,14 +169,14 @@ func (b *Batch) getHashHeader(key []byte) hashHeader {
 
 // adaptToHashHeader returns the form in which updated is stored. A row that has the expiry of its hash inherits it
 // from the header, and the header notes any other expiry time.
-func (b *Batch) adaptToHashHeader(key []byte, updated layout.Row) layout.Row {
+func (b *Batch) adaptToHashHeader(key []byte, updated layout.Row, timeMs uint64) layout.Row {
 	if updated.ExpiresAtMs == 0 || !b.shard.mayHaveHashHeaders(layout.GetNamespaceID(key)) {
 		return updated
 	}
 	partitionPrefix, sortKey := layout.SplitRowKey(key)
 	header, _, _ := b.view.auxiliary.findHashHeader(partitionPrefix, sortKey)
 	switch ownExpiryMs := header.getInteger(ownExpiryOffset); {
-	case !header.isLive(b.state.TimeMs):
+	case !header.isLive(timeMs):
 	case updated.IsHashExpiry && updated.ExpiresAtMs == header.ExpiresAtMs:
 		updated.ExpiresAtMs = 0
 	case ownExpiryMs == 0 || updated.ExpiresAtMs < ownExpiryMs:

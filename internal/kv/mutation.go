@@ -188,9 +188,14 @@ func (b *Batch) storeRow(key []byte, updated layout.Row, ttlMs uint64) *wire.Res
 func (b *Batch) putRow(key []byte, updated layout.Row) (replaced layout.Row) {
 	b.state.LastVersion++
 	updated.Version = b.state.LastVersion
+	return b.storeVersionedRow(key, updated, b.state.TimeMs)
+}
+
+// storeVersionedRow is putRow for a row that has its version, and was written at timeMs.
+func (b *Batch) storeVersionedRow(key []byte, updated layout.Row, timeMs uint64) (replaced layout.Row) {
 	b.endWatchesOfRow(key)
 	b.change.addRow(key, updated)
-	return b.view.pendingRows.setRow(key, b.adaptToHashHeader(key, updated))
+	return b.view.pendingRows.setRow(key, b.adaptToHashHeader(key, updated, timeMs))
 }
 
 // deleteRow, deletePrefix and putRow are the only ways in which a client's write changes rows, so that the feed misses none.

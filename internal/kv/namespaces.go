@@ -15,14 +15,15 @@ func checkNamespace(state *wire.ShardState, namespaceID uint32) *wire.Result {
 	if state.Namespaces == nil {
 		return nil
 	}
-	return findNamespaceRefusal(state.Namespaces, namespaceID)
+	return findNamespaceRefusal(state, namespaceID)
 }
 
-func findNamespaceRefusal(namespaces *wire.ShardNamespaces, namespaceID uint32) *wire.Result {
+func findNamespaceRefusal(state *wire.ShardState, namespaceID uint32) *wire.Result {
+	namespaces := state.Namespaces
 	if namespaces.Dropped.Contains(namespaceID) {
 		return wire.NewRefusal(wire.CodeUnavailable, restoreRetryAfter, fmt.Sprintf("namespace_id=%d is dropped", namespaceID))
 	}
-	if namespaces.FindBlockingRestore(namespaceID) != nil {
+	if namespaces.FindBlockingRestore(namespaceID) != nil || state.FindRole(namespaceID).GetIsSeeding() {
 		return wire.NewRefusal(wire.CodeUnavailable, restoreRetryAfter, "the restore of the namespace has not finished")
 	}
 	return nil
@@ -55,6 +56,7 @@ func (b *Batch) dropNamespaces(added *wire.NamespaceSet) {
 		}
 	}
 	b.state.Namespaces = next
+	b.dropRoles(next.Dropped)
 	b.state.Intents = slices.DeleteFunc(slices.Clone(b.state.Intents), func(intent *wire.Intent) bool {
 		return next.Dropped.Contains(intent.NamespaceId)
 	})

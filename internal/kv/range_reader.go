@@ -68,6 +68,7 @@ func (s *Snapshot) NewRangeReader(request *wire.OpenRangeRequest) (*RangeReader,
 	}
 	reader.snapshot.state = &wire.ShardState{Shard: &wire.ShardDescriptor{HashRange: positions}, TimeMs: s.state.TimeMs}
 	reader.snapshot.state.Namespaces = s.state.Namespaces
+	reader.snapshot.state.Roles = s.state.Roles
 	reader.snapshot.state.HashHeaderNamespaces = s.state.HashHeaderNamespaces
 	reader.filter = deadRowFilter{reader: s.snapshot.Reader(), state: reader.snapshot.state}
 	var err error

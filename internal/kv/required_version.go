@@ -17,6 +17,8 @@ func GetRequiredEntryVersion(operation *wire.Operation) uint32 {
 		return wire.RulePurge.GetEntryVersion()
 	case operation.IsNamespaceRestoreStep():
 		return wire.RuleNamespaceLifeCycle.GetEntryVersion()
+	case operation.DecodeStandbyStep() != nil:
+		return wire.RuleStandby.GetEntryVersion()
 	case operation.Type == wire.OpAppend:
 		return wire.RuleAppend.GetEntryVersion()
 	case operation.GetOptions().GetIsHashExpiry():

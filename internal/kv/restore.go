@@ -46,6 +46,9 @@ func (b *Batch) applyRestoreStep(operation *wire.Operation) (*wire.Result, error
 	if step.GetNamespaceStep() != nil && wire.RuleNamespaceLifeCycle.IsActive(b.state.EntryVersion) {
 		return b.applyNamespaceStep(step.GetNamespaceStep(), hashRange)
 	}
+	if step.GetStandbyStep() != nil && wire.RuleStandby.IsActive(b.state.EntryVersion) {
+		return b.applyStandbyStep(step.GetStandbyStep(), hashRange)
+	}
 	// The rest serves the replay of logs from before wire.RuleNamespaceLifeCycle.
 	b.shard.restoreStepCount.Add(1)
 	b.state.Watches = nil
@@ -123,7 +126,7 @@ func (b *Batch) loadEntries(entries *wire.BackupEntries, hashRange *wire.HashRan
 	for _, entry := range entries.GetRows() {
 		loaded := layout.Row{Version: entry.Version, ExpiresAtMs: entry.ExpiresAtMs, Value: entry.Value}
 		loaded.IsHashExpiry = entry.IsHashExpiry && entry.ExpiresAtMs != 0 && wire.RuleHashExpiryMark.IsActive(b.state.EntryVersion)
-		if loaded.IsLive(b.state.TimeMs) {
+		if loaded.IsLive(b.state.GetFinalTimeMs(entry.NamespaceId)) {
 			b.view.pendingRows.setRow(locateBackupRow(entry).encodeRowKey(entry.SortKey), loaded)
 		}
 	}

@@ -79,6 +79,9 @@ func (b *Batch) startRestore(restoreID uint32, current *wire.ShardRestore, start
 		ReplacedNamespaces: start.ReplacedNamespaces})
 	state.LastVersion = max(state.LastVersion, start.MinLastVersion)
 	state.RequestWatermarkMs = max(state.RequestWatermarkMs, start.MinRequestWatermarkMs)
+	if start.Role != nil {
+		b.startSeeding(start.Role)
+	}
 	return &wire.Result{}, nil
 }
 
@@ -93,6 +96,12 @@ func (b *Batch) loadNamespaceEntries(encoded []byte, namespaces *wire.NamespaceS
 		slices.ContainsFunc(entries.Records, func(record *wire.BackupRecord) bool { return !isWritable(record.NamespaceId) }) {
 		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d does not restore the namespace of an entry",
 			b.state.Shard.ShardId), nil
+	}
+	// The source of a standby goes on issuing versions after the start step.
+	for _, row := range entries.Rows {
+		if b.state.FindRole(row.NamespaceId) != nil {
+			b.state.LastVersion = max(b.state.LastVersion, row.Version)
+		}
 	}
 	return b.loadEntries(entries, hashRange)
 }

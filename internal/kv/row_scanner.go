@@ -70,7 +70,7 @@ func (v *view) startScan(shard *Shard, step readStep, keys scanRange) (*rowScann
 	s.stored.storedCursor, v.cursor.remainingKeyCount = &v.cursor, keys.maxKeyCount+1
 	s.store = shard.store
 	s.auxiliary = v.auxiliary
-	timeMs := step.state.TimeMs
+	timeMs := step.state.GetFinalTimeMs(layout.GetNamespaceID(keys.lower))
 	if keys.includesExpiredRows {
 		timeMs = 0
 	}

@@ -39,6 +39,7 @@ func copyState(state *wire.ShardState) *wire.ShardState {
 		Feeds:                  state.Feeds,
 		LastChangeVersion:      state.LastChangeVersion,
 		ChangeHourBytes:        state.ChangeHourBytes,
+		Roles:                  state.Roles,
 	}
 }
 

@@ -60,7 +60,7 @@ func (b *Batch) hasLiveRow(prefix []byte) (bool, error) {
 		if err != nil || position.state != cursorAtRow {
 			return false, err
 		}
-		if position.row.IsLive(b.state.TimeMs) {
+		if position.row.IsLive(b.state.GetFinalTimeMs(layout.GetNamespaceID(prefix))) {
 			return true, nil
 		}
 	}

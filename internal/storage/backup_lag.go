@@ -30,7 +30,7 @@ type backupWorker struct {
 // recordRead takes a request of METHOD_READ_CHANGE_LOG.
 func (b *backupReports) recordRead(request *wire.Request) {
 	query, namespaceID := &wire.ChangeQuery{}, request.NamespaceId
-	if len(request.Operations) != 1 || query.UnmarshalVT(request.Operations[0].Value) != nil || query.Backup == nil {
+	if len(request.Operations) != 1 || query.UnmarshalVT(request.Operations[0].Value) != nil || query.Backup.GetNamespace() == "" {
 		return
 	}
 	b.mutex.Lock()

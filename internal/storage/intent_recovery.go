@@ -59,7 +59,8 @@ func (n *Node) startIntentRecovery(member *replica.Replica, intents []*wire.Inte
 // recoverIntents is safe at any time: it fences a decision that has not applied, and the sidecar then runs its batch again.
 func (n *Node) recoverIntents(member *replica.Replica, example *wire.Intent) {
 	decision := n.executeOnLeader(example.BuildRequest(example.BuildResolve()))
-	if decision.Code != wire.CodeOK && decision.Code != wire.CodeRequestIDExpired {
+	// A read-only namespace answers from the record if the decision has applied.
+	if decision.Code != wire.CodeOK && decision.Code != wire.CodeRequestIDExpired && decision.Code != wire.CodeReadOnly {
 		n.scope.Sleep(intentRecoveryDelay)
 		return
 	}

@@ -108,5 +108,8 @@ func checkRestoreStep(encoded []byte) error {
 	if nested := step.GetNamespaceStep(); nested != nil && (nested.Action == nil || len(nested.unknownFields) > 0) {
 		return fmt.Errorf("namespace restore step has no action, or unknown fields=%.32x", nested.unknownFields)
 	}
+	if nested := step.GetStandbyStep(); nested != nil && (nested.Action == nil || len(nested.unknownFields) > 0) {
+		return fmt.Errorf("standby step has no action, or unknown fields=%.32x", nested.unknownFields)
+	}
 	return nil
 }

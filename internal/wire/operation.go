@@ -56,7 +56,8 @@ func (x *Operation) isRestoreLoad() bool {
 		return false
 	}
 	var step RestoreStep
-	return step.UnmarshalVTUnsafe(x.Value) != nil || step.GetLoad().SizeVT() > 0 || len(step.GetNamespaceStep().GetLoad()) > 0
+	return step.UnmarshalVTUnsafe(x.Value) != nil || step.GetLoad().SizeVT() > 0 || len(step.GetNamespaceStep().GetLoad()) > 0 ||
+		len(step.GetStandbyStep().GetApplyChanges().GetChanges()) > 0 || step.GetStandbyStep().GetStageChunk() != nil
 }
 
 // IsNamespaceRestoreStep reports whether the operation is a restore step that needs RuleNamespaceLifeCycle.

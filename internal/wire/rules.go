@@ -74,5 +74,6 @@ const (
 	RuleOpaqueIDPolicy   Rule = EntryVersion5 // A request can reject new opaque request IDs, or give their records an expiry hour.
 	RuleExpiryRequests   Rule = EntryVersion5 // A replica stores up to which key it has filed expiry requests.
 	RuleUnusedHeaders    Rule = EntryVersion5 // A command can delete the headers of hashes that have no field left.
+	RuleStandby          Rule = EntryVersion5 // A namespace has a role, which can refuse writes and admit the changes of another cluster.
 	RuleShardKeys        Rule = EntryVersion5 // Request.shard_key and BackupRow.shard_key_hash decide the hashes of partitions.
 )

@@ -13,7 +13,7 @@ import { CommandError, convertError, KvgateError, OutcomeUnknownError } from "./
 const FINAL_CODES = new Set(["FENCED", "IDCONFLICT", "IDEXPIRED", "RESULTEXPIRED", "WRONGTYPE"]);
 /** After these errors a write has not run. Any other CommandError may be that of a script which has written. */
 const NOT_RUN_PATTERN =
-  /^(NOSCRIPT|NOAUTH|WRONGPASS|NOPERM|FENCED|IDCONFLICT) |^ERR (namespace_not_found:|invalid_argument:|an earlier .* of this connection was refused)/;
+  /^(NOSCRIPT|NOAUTH|WRONGPASS|NOPERM|FENCED|IDCONFLICT|READONLY) |^ERR (namespace_not_found:|invalid_argument:|an earlier .* of this connection was refused)/;
 
 /** Returns a UUIDv7. */
 export function createRequestId() {

@@ -68,6 +68,7 @@ var errorPrefixes = map[wire.Code]string{
 	wire.CodeCursorExpired:     "CURSOREXPIRED",
 	wire.CodeCursorInvalid:     "CURSORINVALID",
 	wire.CodeFeedDisabled:      "FEEDDISABLED",
+	wire.CodeReadOnly:          "READONLY",
 	wire.CodeUnauthenticated:   "NOPERM",
 	wire.CodePermissionDenied:  "NOPERM",
 }

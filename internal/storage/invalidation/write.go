@@ -63,11 +63,20 @@ type changeSet struct {
 	gets []*wire.Operation
 }
 
-func (c *changeSet) addOperation(namespaceID uint32, operation *wire.Operation) {
-	if operation.Type == wire.OpRestore {
-		c.keys = append(c.keys, cachelog.ShardKey)
-		return
+// addRestoreStep marks the whole shard, unless the step names its partitions.
+func (c *changeSet) addRestoreStep(grants *wire.CacheGrants, operation *wire.Operation) {
+	if step := operation.DecodeStandbyStep(); step != nil {
+		if partitionKeys, isComplete := kv.ListGrantedPartitions(grants, step); isComplete {
+			for _, partitionKey := range partitionKeys {
+				c.keys = append(c.keys, cachelog.NewPartitionKey(step.NamespaceId, partitionKey))
+			}
+			return
+		}
 	}
+	c.keys = append(c.keys, cachelog.ShardKey)
+}
+
+func (c *changeSet) addOperation(namespaceID uint32, operation *wire.Operation) {
 	partition := cachelog.NewPartitionKey(namespaceID, operation.PartitionKey)
 	sortKeys, isComplete := listChangedRows(operation)
 	if !isComplete {
@@ -120,7 +129,11 @@ func (s *Service) InterceptWrite(member *replica.Replica, write *replica.Write) 
 			markedPartitions = map[string]bool{}
 		}
 		markedPartitions[string(operation.PartitionKey)] = true
-		changes.addOperation(request.NamespaceId, operation)
+		if operation.Type == wire.OpRestore {
+			changes.addRestoreStep(state.CacheGrants, operation)
+		} else {
+			changes.addOperation(request.NamespaceId, operation)
+		}
 	}
 	if markedPartitions == nil {
 		return false

@@ -21,7 +21,7 @@ Decode = Callable[[object], object]
 _FINAL_CODES = frozenset({"FENCED", "IDCONFLICT", "IDEXPIRED", "RESULTEXPIRED", "WRONGTYPE"})
 # After these errors a write has not run. Any other CommandError may be that of a script which has written.
 _NOT_RUN_PATTERN = re.compile(
-    r"(NOSCRIPT|NOAUTH|WRONGPASS|NOPERM|FENCED|IDCONFLICT) "
+    r"(NOSCRIPT|NOAUTH|WRONGPASS|NOPERM|FENCED|IDCONFLICT|READONLY) "
     r"|ERR (namespace_not_found:|invalid_argument:|an earlier .* of this connection was refused)"
 )
 _NO_REPLY = object()
