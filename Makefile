@@ -71,16 +71,17 @@ FIRST_SEED ?= 1
 SHARD_KEY ?= false
 FEED ?= false
 CACHE ?= false
+STANDBY ?= false
 REPEAT ?= 1
 DURATION ?= 0
 PROCESSES ?= $(shell getconf _NPROCESSORS_ONLN)
 test-mutations: ## Plant known bugs, one at a time, and require the simulation to detect each
 	go test ./test/mutation -v -count=1 -timeout=30m -mutation.run
 
-simulate: ## Run the fault simulation: SEEDS=1000 FIRST_SEED=1 REPEAT=1 SHARD_KEY=false FEED=false CACHE=false, or SEEDS=0 DURATION=8h
+simulate: ## Run the fault simulation: SEEDS=1000 FIRST_SEED=1 REPEAT=1 SHARD_KEY=false FEED=false CACHE=false STANDBY=false, or SEEDS=0 DURATION=8h
 	go test ./internal/testing/sim -v -count=1 -timeout=0 -run='^TestSimulation$$' -sim.seeds=$(SEEDS) -sim.first-seed=$(FIRST_SEED) \
 		-sim.repeat=$(REPEAT) -sim.duration=$(DURATION) -sim.processes=$(PROCESSES) -sim.shard-key=$(SHARD_KEY) -sim.feed=$(FEED) \
-		-sim.cache=$(CACHE)
+		-sim.cache=$(CACHE) -sim.standby=$(STANDBY)
 
 lint: $(TOOLS)/golangci-lint ## Run go vet and golangci-lint on every module
 	set -e; for module in $(MODULES); do (cd $$module && go vet ./... && $(TOOLS)/golangci-lint run ./...); done

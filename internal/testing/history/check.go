@@ -34,6 +34,8 @@ const (
 	PromiseValidResponse Promise = "valid_response"
 	// PromiseChangeFeed means that an export and its changes equal the history. The simulation checks it, not Check.
 	PromiseChangeFeed Promise = "change_feed"
+	// PromiseStandby means that a standby equals the acknowledged history, and a promotion applies no request ID twice.
+	PromiseStandby Promise = "standby"
 	// PromiseCachedRead is linearizability as the simulation's audit of the gateways' caches checks it.
 	PromiseCachedRead Promise = "cached_read"
 	// PromiseUndecided marks a check that could not be completed.

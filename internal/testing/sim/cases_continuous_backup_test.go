@@ -155,35 +155,12 @@ func (b *continuousBackup) requireUnrestorable(at time.Time) {
 	}
 }
 
-// writeRandomly changes a few keys with Redis commands and the SDK. A write may fail, as for the wrong type.
 func (s *scenario) writeRandomly() {
 	random := rand.New(s.random)
-	key := []string{"a", "b", "c", "{t}a", "{t}b", "{t}c"}[random.IntN(6)]
-	ttl := []time.Duration{300 * time.Millisecond, 48 * time.Hour}[random.IntN(2)]
-	field, partition := fmt.Sprint("f", random.IntN(12)), string(rediscmd.GetPartitionKey([]byte(key)))
-	switch random.IntN(20) {
-	case 0:
-		_, _ = s.kv.Put(s.t.Context(), client.Key{Partition: partition, Sort: field}, []byte("own"), client.WithTTL(ttl))
-	case 1:
-		_ = s.kv.DeleteRange(s.t.Context(), partition, "f1")
-	default:
-		commands := []string{
-			"hset K F V", "hset K F V f0 V", "hincrby K F 1", "hdel K F", "pexpire K T", "pexpire K T", "persist K", "del K",
-			"rpush K V V V", "lpush K V", "lpop K", "rpop K 2", "ltrim K 2 -2", "lset K 0 V", "set K V", "set K V px T",
-		}
-		// Each key mostly keeps its type.
-		if isList := strings.HasSuffix(key, "a"); random.IntN(8) > 0 {
-			commands = map[bool][]string{true: commands[4:14], false: commands[:8]}[isList]
-		}
-		replacer := strings.NewReplacer("K", key, "F", field, "V", fmt.Sprint(random.IntN(1000)), "T", fmt.Sprint(ttl.Milliseconds()))
-		command := bytes.Fields([]byte(replacer.Replace(commands[random.IntN(len(commands))])))
-		header := rediscmd.AppendProgramHeader(nil, rediscmd.FindCommand(command[0]).GetFlags(command))
-		operation := &wire.Operation{Type: wire.OpRedisWrite, PartitionKey: []byte(partition),
-			Value: rediscmd.AppendCommand(header, command)}
-		result, err := s.Execute("g0", operation)
-		if s.requireNoError(err); result.Code != wire.CodeOK {
-			s.t.Fatalf("command=%q has result=%v", command, result)
-		}
+	operation := sim.DrawMixedWrite(random, 300*time.Millisecond)
+	result, err := s.Execute("g0", operation)
+	if s.requireNoError(err); result.Code != wire.CodeOK {
+		s.t.Fatalf("operation=%v has result=%v", operation, result)
 	}
 	time.Sleep(time.Duration(random.IntN(60)) * time.Millisecond)
 }

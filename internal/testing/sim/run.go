@@ -63,11 +63,14 @@ type Variant struct {
 	HasFeed bool
 	// HasCache adds cached prefixes, which change during the run, and a cacheAudit.
 	HasCache bool
+	// HasStandby adds a second cluster, and audits the standby in place of the history.
+	HasStandby bool
 }
 
 // RunVariantOfSeed is RunSeed for variant.
 func RunVariantOfSeed(t *testing.T, seed uint64, variant Variant, outputDirectory string) SeedResult {
 	drawn := drawSchedule(seed)
+	drawn.hasStandby = variant.HasStandby
 	if drawn.hasFeed = variant.HasFeed; variant.HasShardKey {
 		drawn.options.Namespace = &wire.Namespace{Name: "declared", ShardKey: &wire.ShardKey{Separator: "/", Field: 3}}
 	}
@@ -90,6 +93,10 @@ func runDrawnSeed(t *testing.T, drawn *schedule, outputDirectory string) SeedRes
 	drawn.options.LogOutput = logFile
 
 	var result SeedResult
+	if drawn.hasStandby {
+		synctest.Test(t, func(t *testing.T) { result = runStandbySchedule(t, drawn) })
+		return result
+	}
 	var recorded *history.History
 	defer func() {
 		if t.Failed() && recorded != nil {

@@ -32,6 +32,7 @@ type schedule struct {
 	// lastingFault follows the other faults. Its kind is nil in most seeds.
 	lastingFault scheduledFault
 	hasFeed      bool
+	hasStandby   bool
 }
 
 // scheduledFault draws its targets from its own seed when it starts, because they depend on the

@@ -36,6 +36,7 @@ var (
 	shardKeyFlag  = flag.Bool("sim.shard-key", false, "record the history in a namespace with a shard key")
 	feedFlag      = flag.Bool("sim.feed", false, "audit the change feed of the history's namespace")
 	cacheFlag     = flag.Bool("sim.cache", false, "record the history in a namespace with cached prefixes, and audit the gateways' caches")
+	standbyFlag   = flag.Bool("sim.standby", false, "audit a standby cluster and its promotions in place of the history")
 	// childOutputFlag is set by the parent process, which owns the directory.
 	childOutputFlag = flag.String("sim.child-output", "", "internal: run one seed into this directory")
 )
@@ -101,8 +102,8 @@ func runCampaignSeed(t *testing.T, seed uint64, totals *campaignTotals) error {
 	totals.addResult(seed, result, err)
 	if err != nil {
 		t.Errorf("seed=%d failed: %v\nschedule, logs and history: %s\n"+
-			"rerun: make simulate FIRST_SEED=%d SEEDS=1 REPEAT=20 SHARD_KEY=%t FEED=%t CACHE=%t",
-			seed, err, outputDirectory, seed, *shardKeyFlag, *feedFlag, *cacheFlag)
+			"rerun: make simulate FIRST_SEED=%d SEEDS=1 REPEAT=20 SHARD_KEY=%t FEED=%t CACHE=%t STANDBY=%t",
+			seed, err, outputDirectory, seed, *shardKeyFlag, *feedFlag, *cacheFlag, *standbyFlag)
 		return nil
 	}
 	return os.RemoveAll(outputDirectory)
@@ -114,7 +115,8 @@ func runSeedWithWatchdog(t *testing.T, seed uint64, outputDirectory string) Seed
 		panic(fmt.Sprintf("seed=%d exceeded %v of real time; its logs are in %s", seed, seedWatchdogTimeout, outputDirectory))
 	})
 	defer watchdog.Stop()
-	return RunVariantOfSeed(t, seed, Variant{HasShardKey: *shardKeyFlag, HasFeed: *feedFlag, HasCache: *cacheFlag}, outputDirectory)
+	variant := Variant{HasShardKey: *shardKeyFlag, HasFeed: *feedFlag, HasCache: *cacheFlag, HasStandby: *standbyFlag}
+	return RunVariantOfSeed(t, seed, variant, outputDirectory)
 }
 
 // runSeedInChild keeps a panic from ending the campaign. One thread is cheapest; every fourth seed has
@@ -122,7 +124,7 @@ func runSeedWithWatchdog(t *testing.T, seed uint64, outputDirectory string) Seed
 func runSeedInChild(seed uint64, outputDirectory string) (result SeedResult, err error) {
 	command := exec.Command(os.Args[0], "-test.run=^TestSimulation$", fmt.Sprint("-sim.first-seed=", seed),
 		"-sim.child-output="+outputDirectory, fmt.Sprint("-sim.shard-key=", *shardKeyFlag), fmt.Sprint("-sim.feed=", *feedFlag),
-		fmt.Sprint("-sim.cache=", *cacheFlag))
+		fmt.Sprint("-sim.cache=", *cacheFlag), fmt.Sprint("-sim.standby=", *standbyFlag))
 	command.Env = append(os.Environ(), "GOGC=400", fmt.Sprint("GOMAXPROCS=", 1+seed%4/3))
 	output, err := command.CombinedOutput()
 	if err != nil {
@@ -170,6 +172,19 @@ func (c *campaignTotals) checkCoverage(t *testing.T) {
 	t.Logf("%d runs passed, %d failed; recovery p50=%v p99=%v max=%v (seed=%d)", passedCount, c.failedCount,
 		c.recoveryDurations[passedCount/2], c.recoveryDurations[passedCount*99/100], c.slowestRecovery, c.slowestSeed)
 	t.Logf("totals: %v", c.counts)
+	expectedNames := []string{"elections", "audited_reads", "retried_requests", "lost_increments"}
+	if !*standbyFlag {
+		expectedNames = listExpectedCounts(passedCount)
+	}
+	for _, name := range expectedNames {
+		if c.counts[name] == 0 {
+			t.Errorf("%s=0 in %d runs, expected at least 1", name, passedCount)
+		}
+	}
+}
+
+// listExpectedCounts returns the names of the counts that passedCount runs with a history must raise.
+func listExpectedCounts(passedCount int) []string {
 	expectedNames := []string{"checked_operations", "elections", "audited_reads", "audited_appends"}
 	if passedCount >= minSeedsForCoverage**repeatFlag {
 		// About one seed in 300 refreshes a floor.
@@ -185,11 +200,7 @@ func (c *campaignTotals) checkCoverage(t *testing.T) {
 	} else if passedCount >= 6**repeatFlag {
 		expectedNames = append(expectedNames, "quorum_reads_from_leader", "quorum_reads_from_follower", "quorum_reads_from_cache")
 	}
-	for _, name := range expectedNames {
-		if c.counts[name] == 0 {
-			t.Errorf("%s=0 in %d runs, expected at least 1", name, passedCount)
-		}
-	}
+	return expectedNames
 }
 
 func TestSimulationWithCache(t *testing.T) {
@@ -220,5 +231,16 @@ func TestSimulationWithFeed(t *testing.T) {
 				t.Errorf("audited_changes=%d, expected at least 100", count)
 			}
 		})
+	}
+}
+
+func TestSimulationWithStandby(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the directed tests of the standby run with the race detector")
+	}
+	t.Parallel()
+	counts := RunVariantOfSeed(t, 1, Variant{HasShardKey: true, HasCache: true, HasStandby: true}, t.TempDir()).Counts
+	if counts["retried_requests"] == 0 || counts["lost_increments"] == 0 || counts["audited_reads"] == 0 {
+		t.Errorf("counts=%v, expected retried requests, lost increments and audited reads", counts)
 	}
 }
