@@ -67,7 +67,9 @@ func (r *Replica) describeCandidate() election.Candidate {
 func (r *Replica) postponeCampaign() { r.following.campaigns.Postpone(r.now, r.describeCandidate()) }
 
 func (r *Replica) scheduleFirstCampaign() {
-	if r.GetDescriptor().Replicas[0].Id != r.ID {
+	if r.GetDescriptor().Replicas[0].Id == r.ID {
+		r.following.campaigns.SetPlannedLeader()
+	} else {
 		r.following.campaigns.DelayFirstCampaign(r.config.Scope.GetUptime() + bootstrapCampaignDelay)
 	}
 }

@@ -40,6 +40,8 @@ type CampaignTimer struct {
 	backoff time.Duration
 	// firstCampaignAt delays the voters of a new shard that are not its planned leader.
 	firstCampaignAt time.Duration
+	// isPlannedLeader is set until the planned leader of a new shard first finds a live quorum.
+	isPlannedLeader bool
 	lostLeaderID    uint64
 	hadLiveQuorum   bool
 	// voterEpochSum is the last argument of ObserveVoters.
@@ -53,6 +55,9 @@ func (t *CampaignTimer) GetCampaignTime() time.Duration { return t.campaignAt }
 
 // DelayFirstCampaign applies when a quorum is first found live.
 func (t *CampaignTimer) DelayFirstCampaign(until time.Duration) { t.firstCampaignAt = until }
+
+// SetPlannedLeader makes the first campaign start as soon as a quorum is live. The other voters must delay theirs.
+func (t *CampaignTimer) SetPlannedLeader() { t.isPlannedLeader = true }
 
 // Postpone gives the votes of an election in progress time to reach the disks.
 func (t *CampaignTimer) Postpone(now time.Duration, candidate Candidate) {
@@ -88,6 +93,10 @@ func (t *CampaignTimer) ObserveVoters(now time.Duration, hasLiveQuorum bool, vot
 	if hasLiveQuorum && (!t.hadLiveQuorum || isBackoffOutdated) {
 		t.backoff = 0
 		t.campaignAt = max(now, t.firstCampaignAt) + campaignStagger + candidate.computeTurnDelay(t.lostLeaderID)
+		if t.isPlannedLeader {
+			t.campaignAt = now
+			t.isPlannedLeader = false
+		}
 	}
 	t.hadLiveQuorum = hasLiveQuorum
 	t.voterEpochSum = voterEpochSum

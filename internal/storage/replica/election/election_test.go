@@ -103,3 +103,18 @@ func TestLeaderAnnouncesOnlyWhatFollowersNeed(t *testing.T) {
 		}
 	}
 }
+
+func TestPlannedLeaderSkipsOnlyItsFirstStagger(t *testing.T) {
+	candidate := Candidate{ShardID: 2, ReplicaID: 1, VoterIDs: []uint64{1, 2, 3}}
+	var timer CampaignTimer
+	timer.SetPlannedLeader()
+	timer.ObserveVoters(time.Second, true, 0, candidate)
+	if campaignAt := timer.GetCampaignTime(); campaignAt != time.Second {
+		t.Fatalf("the first campaign is at %s, expected 1s", campaignAt)
+	}
+	timer.ObserveVoters(2*time.Second, false, 0, candidate)
+	timer.ObserveVoters(3*time.Second, true, 0, candidate)
+	if campaignAt, expected := timer.GetCampaignTime(), 3*time.Second+3*campaignStagger; campaignAt != expected {
+		t.Fatalf("the campaign after a lost quorum is at %s, expected %s", campaignAt, expected)
+	}
+}
