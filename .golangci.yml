@@ -54,7 +54,7 @@ linters:
             - pkg: github.com/kiwave/kvgate
               desc: the cache and the engine know neither each other nor the protocol
         client:
-          files: ["**/client/**", "!$test"]
+          files: ["**/client/*.go", "!$test"]
           list-mode: strict
           allow:
             - $gostd

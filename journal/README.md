@@ -11,6 +11,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Configuring the peers](peers.md)
 - [Width: every operation at every size](width.md)
 - [Scaling to a fleet](scaling.md)
+- [The rehearsal on 24 storage machines](rehearsal.md)
 - [Data beyond memory](large-data.md)
 - [Cold reads and a deep level 0](cold-reads.md)
 - [Where the CPU goes](cpu-cost.md)
@@ -126,3 +127,4 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [How reliably the planted bugs are detected](planted-bug-detection-rates.md)
 - [An independent check of the promises](promise-check.md)
 - [The soak test](soak.md)
+- [A cluster inside a unit test](clienttest.md)
