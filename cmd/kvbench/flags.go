@@ -15,7 +15,7 @@ import (
 // specFlags are the flags that override parameters of a scenario.
 type specFlags struct {
 	workload                          string
-	rate                              float64
+	rate, sharedUpdates               float64
 	duration, warmup                  time.Duration
 	users, storage, gateways, clients int
 	isSecure                          bool
@@ -29,6 +29,7 @@ func (f *specFlags) registerLoadFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.workload, "workload", "", "workload: "+strings.Join(workload.Catalog.ListNames(), ", ")+" or a YAML file")
 	flags.Float64Var(&f.rate, "rate", 0, "actions per second, not scaled to the machine; a search starts here; for a burst, the capacity")
 	flags.IntVar(&f.users, "users", 0, "number of users, not scaled to the machine")
+	flags.Float64Var(&f.sharedUpdates, "shared-updates", 0, "puts of shared keys per second, outside the actions")
 	flags.BoolVar(&f.isSecure, "secure", false, "start the cluster with TLS and authentication")
 	flags.DurationVar(&f.connectionAge, "connection-age", 0, "age cap of the SDK's connections (default: that of the SDK)")
 	flags.IntVar(&f.clients, "clients", 0, "number of SDK client instances")
@@ -69,6 +70,8 @@ func (f *specFlags) loadSpec(flags *pflag.FlagSet, source string) (*scenario.Spe
 			}
 		case "users":
 			spec.Workload.Users, spec.Scale.UsersCPUs = f.users, 0
+		case "shared-updates":
+			spec.Workload.Shared.UpdatesPerSecond = f.sharedUpdates
 		case "duration":
 			spec.Duration = f.duration
 		case "warmup":

@@ -6,7 +6,7 @@
 // correct store raises no violation under any mix of concurrent writers, refusals and unknown
 // outcomes. The converse does not hold: this is not a search for a linearization of the history.
 //
-// Every write to a checked key must pass through one Checker, unless the key is Constant, and all
+// Every write to a checked key must pass through one Checker, unless the key is Shared, and all
 // puts of a key must have the same TTL.
 package check
 
@@ -34,9 +34,9 @@ const (
 	Log
 	// Absent keys take gets and are never written.
 	Absent
-	// Constant keys take gets, and puts that all have the same content. They are present before the
-	// first get, so checkers with one Seed can share them.
-	Constant
+	// Shared keys take gets and puts through several checkers with one Seed, and are present before the first get.
+	// Each checker compares only its own answers; CheckSharedCalls compares those of all.
+	Shared
 )
 
 // Condition selects the IfVersion of a put to a register.
@@ -75,11 +75,14 @@ type Ticket struct {
 type Config struct {
 	RegisterCount, CounterCount, LogCount int
 	MaxValueBytes                         int
+	SharedCount                           int
+	// MaxSharedReadCount bounds SharedCalls.Reads.
+	MaxSharedReadCount int
 	// ExpiryTolerance is how far from its TTL a key may expire, in either direction.
 	ExpiryTolerance time.Duration
 	Seed            uint64
-	// Owner distinguishes the values of checkers that have one Seed, except those of Constant keys.
-	Owner uint64
+	// Owner distinguishes the values of checkers that have one Seed.
+	Owner uint32
 }
 
 // Violation is a wrong answer.
@@ -117,11 +120,14 @@ func newViolation(rule Rule, format string, arguments ...any) *Violation {
 // Checker holds what is known about every key. It is safe for concurrent use.
 type Checker struct {
 	codec           codec
-	constantCodec   codec
+	sharedCodec     codec
+	owner           uint32
 	expiryTolerance time.Duration
 	registers       []register
 	counters        []counter
 	logs            []log
+	sharedKeys      []sharedKey
+	sharedLog       sharedLog
 
 	// mutex guards the fields below. It may be acquired while a key's mutex is held.
 	mutex          sync.Mutex
@@ -133,10 +139,13 @@ type Checker struct {
 
 // New returns a checker for keys that are all absent.
 func New(config Config) *Checker {
-	constantCodec := newCodec(config.Seed, config.MaxValueBytes)
+	sharedCodec := newCodec(config.Seed, config.MaxValueBytes)
 	return &Checker{
-		codec:           codec{seed: config.Seed + config.Owner, corpus: constantCodec.corpus},
-		constantCodec:   constantCodec,
+		codec:           codec{seed: config.Seed + uint64(config.Owner), corpus: sharedCodec.corpus},
+		sharedCodec:     sharedCodec,
+		owner:           config.Owner,
+		sharedKeys:      make([]sharedKey, config.SharedCount),
+		sharedLog:       sharedLog{reads: map[sharedReadID]SharedRead{}, maxReadCount: config.MaxSharedReadCount},
 		expiryTolerance: config.ExpiryTolerance,
 		registers:       make([]register, config.RegisterCount),
 		counters:        make([]counter, config.CounterCount),
@@ -158,8 +167,8 @@ func (c *Checker) Begin(call *target.Call, ticket *Ticket, now time.Duration) {
 		c.beginCounterCall(call, ticket)
 	case Log:
 		c.beginLogCall(call, ticket)
-	case Constant:
-		c.beginConstantCall(call, ticket)
+	case Shared:
+		c.beginSharedCall(call, ticket)
 	}
 }
 
@@ -173,8 +182,8 @@ func (c *Checker) Finish(call *target.Call, ticket *Ticket, now time.Duration) {
 		violation = c.finishCounterCall(call, ticket)
 	case Log:
 		violation = c.finishLogCall(call, ticket)
-	case Constant:
-		violation = c.finishConstantCall(call, ticket)
+	case Shared:
+		violation = c.finishSharedCall(call, ticket, now)
 	case Absent:
 		if call.Result.Status == target.OK {
 			violation = newViolation(RuleWrongKey, "found %d bytes under a key that was never written", len(call.Result.Value))

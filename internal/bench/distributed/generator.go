@@ -37,6 +37,8 @@ type Generator struct {
 	result   *Result
 	store    *sdktarget.Target
 	workload *workload.Workload
+	// startedAt is when the first phase begins.
+	startedAt time.Time
 }
 
 // Generate preloads, waits for the start, offers the schedule and reads the data back. The result is
@@ -58,6 +60,7 @@ func (g *Generator) Generate(ctx context.Context) (*Result, error) {
 	}
 	if g.workload != nil {
 		g.result.WrongAnswers, g.result.WrongAnswerSamples = g.workload.Violations()
+		g.result.SharedCalls = *g.workload.TakeSharedCalls(g.startedAt)
 	}
 	if g.result.WrongAnswers > 0 {
 		err = errors.Join(fmt.Errorf("%d wrong answers; the first is %s", g.result.WrongAnswers, g.result.WrongAnswerSamples[0]), err)
@@ -72,7 +75,11 @@ func (g *Generator) getKeyPrefix() string { return strconv.FormatInt(g.Run.Start
 // the shared keys.
 func (g *Generator) prepareStore(ctx context.Context) (err error) {
 	startedAt, count := time.Now(), g.Run.GeneratorCount
-	if g.workload, err = workload.NewPart(g.Plan.Workload, g.getKeyPrefix(), g.Run.Seed, workload.Part{Index: g.Index, Count: count}); err != nil {
+	// The sum keeps a monotonic reading, so a step of the wall clock moves no sample.
+	g.startedAt = startedAt.Add(g.Run.GetStart().Sub(startedAt))
+	tenants := g.Plan.listClientTenants(g.Index, count)
+	part := workload.Part{Index: g.Index, Count: count, MaxSharedReadCount: maxSharedReadCount / count, ClientCount: len(tenants)}
+	if g.workload, err = workload.NewPart(g.Plan.Workload, g.getKeyPrefix(), g.Run.Seed, part); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithDeadline(ctx, g.Run.GetStart())
@@ -80,10 +87,8 @@ func (g *Generator) prepareStore(ctx context.Context) (err error) {
 	if err := g.Observer.checkAccess(ctx, g.listObservedAddresses()); err != nil {
 		fmt.Fprintf(g.Progress, "generator %d: warning: no observed server answers: %v\n", g.Index, err)
 	}
-	firstClient := g.Plan.ClientCount * g.Index / count
 	g.store, err = sdktarget.Dial(ctx, sdktarget.Config{
-		Client: g.Client, FirstIndex: firstClient, ClientCount: max(g.Plan.ClientCount*(g.Index+1)/count-firstClient, 1),
-		TenantCount: g.Plan.TenantCount, Submission: g.Plan.Submission,
+		Client: g.Client, ClientCount: len(tenants), Tenants: tenants, TenantCount: g.Plan.TenantCount, Submission: g.Plan.Submission,
 	})
 	var keyCount atomic.Int64
 	if err == nil {
@@ -99,8 +104,7 @@ func (g *Generator) prepareStore(ctx context.Context) (err error) {
 }
 
 func (g *Generator) offerSchedule(ctx context.Context) error {
-	// The sum keeps a monotonic reading, so a step of the wall clock moves no sample.
-	startedAt := time.Now().Add(time.Until(g.Run.GetStart()))
+	startedAt := g.startedAt
 	clockCtx, stopClocks := context.WithCancel(ctx)
 	var clockTask sync.WaitGroup
 	defer clockTask.Wait()
@@ -119,11 +123,13 @@ func (g *Generator) offerSchedule(ctx context.Context) error {
 	tasks.Go(func() { recorder.RunClient(historyCtx, historyClient, g.Index) })
 	tasks.Go(func() { g.sampleWindows(ctx, startedAt) })
 	tasks.Go(func() { g.samplePhases(ctx, startedAt) })
+	stopUpdates := g.workload.StartUpdates(ctx, g.store)
 	_, err := load.Run(ctx, load.Config{
 		Workload: g.workload, Target: g.store, Schedule: g.Plan.divideSchedule(g.Run.GeneratorCount), Seed: g.Run.Seed ^ uint64(g.Index+1)<<48,
 		Interval: g.Plan.Interval, ActionTimeout: g.Plan.ActionTimeout, MaxOutstanding: g.Plan.MaxOutstanding,
 		OnInterval: g.recordInterval,
 	})
+	stopUpdates()
 	stopHistory()
 	tasks.Wait()
 	if err == nil {

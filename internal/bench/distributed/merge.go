@@ -28,12 +28,16 @@ type Merged struct {
 
 	Series []*load.Summary
 	Phases []PhaseUsage
+	// SharedWrites is parallel to Phases.
+	SharedWrites []SharedWrites
 	// Gateways has the addresses that any client connected to, in order.
 	Gateways []string
 	Windows  []Window
 
 	WrongAnswers       int64
 	WrongAnswerSamples []check.Violation
+	// Shared is the check of shared keys and flags across generators. WrongAnswers includes its violations.
+	Shared check.SharedVerdict
 	// History has the operations of all generators, each widened by the error of its clock.
 	History *history.History
 	// HistoryCount is the number of generators in History.
@@ -49,7 +53,7 @@ type Window struct {
 	CallSeconds []float64
 }
 
-// Merge sums results, which must not be empty.
+// Merge sums results, which must not be empty. It overwrites the times of their SharedCalls.
 func Merge(plan *Plan, results []*Result) (*Merged, error) {
 	results = slices.SortedFunc(slices.Values(results), func(left, right *Result) int { return cmp.Compare(left.Index, right.Index) })
 	if err := checkSameRun(results); err != nil {
@@ -60,6 +64,7 @@ func Merge(plan *Plan, results []*Result) (*Merged, error) {
 		if err := merged.addResult(result); err != nil {
 			return nil, err
 		}
+		merged.addSharedWrites(&result.SharedCalls, plan.listPhaseBoundaries())
 	}
 	merged.History, merged.Clocks = mergeHistories(results)
 	for _, result := range results {
@@ -67,6 +72,7 @@ func Merge(plan *Plan, results []*Result) (*Merged, error) {
 			merged.HistoryCount++
 		}
 	}
+	merged.checkSharedCalls(results)
 	return merged, nil
 }
 
@@ -95,6 +101,7 @@ func checkSameRun(results []*Result) error {
 
 func newMerged(plan *Plan, results []*Result) *Merged {
 	merged := &Merged{Incomplete: findIncomplete(results), Phases: make([]PhaseUsage, len(plan.Schedule))}
+	merged.SharedWrites = make([]SharedWrites, len(plan.Schedule))
 	for start, end := time.Duration(0), plan.Schedule.TotalDuration(); start < end; start += plan.Interval {
 		merged.Series = append(merged.Series, &load.Summary{Start: start, Duration: min(plan.Interval, end-start)})
 	}
@@ -134,6 +141,12 @@ func findIncomplete(results []*Result) error {
 	return errors.Join(errs...)
 }
 
+func (m *Merged) addWrongAnswers(count int64, samples []check.Violation) {
+	m.WrongAnswers += count
+	m.WrongAnswerSamples = append(m.WrongAnswerSamples, samples...)
+	m.WrongAnswerSamples = m.WrongAnswerSamples[:min(len(m.WrongAnswerSamples), maxWrongAnswerSamples)]
+}
+
 func (m *Merged) addResult(result *Result) error {
 	if len(result.Series) > len(m.Series) || len(result.Phases) > len(m.Phases) || len(result.WindowFrameCounts) > len(m.Windows) {
 		return fmt.Errorf("generator %d has %d intervals, %d phases and %d windows, expected at most %d, %d and %d", result.Index,
@@ -141,9 +154,7 @@ func (m *Merged) addResult(result *Result) error {
 	}
 	m.CPUCount += result.CPUCount
 	m.MaxReadyIn = max(m.MaxReadyIn, result.ReadyIn)
-	m.WrongAnswers += result.WrongAnswers
-	m.WrongAnswerSamples = append(m.WrongAnswerSamples, result.WrongAnswerSamples...)
-	m.WrongAnswerSamples = m.WrongAnswerSamples[:min(len(m.WrongAnswerSamples), maxWrongAnswerSamples)]
+	m.addWrongAnswers(result.WrongAnswers, result.WrongAnswerSamples)
 	for index := range result.Series {
 		m.Series[index].AddCompact(&result.Series[index])
 	}

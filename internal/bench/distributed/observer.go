@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -29,6 +30,9 @@ const (
 	metricPrefix   = "kvgate_"
 )
 
+// breakdownLabels have few values, unlike a tenant or a shard.
+var breakdownLabels = []string{"class", "outcome", "reason", "kind"}
+
 // Observer reads the metrics of servers.
 type Observer struct {
 	// Addresses are the host:port of admin endpoints.
@@ -46,6 +50,7 @@ type ServerUsage struct {
 	// MaxRSSMiB is the largest resident set at the end of the phase.
 	MaxRSSMiB float64 `json:"max_rss_mib"`
 	// CounterRates has the increase per second of each of kvgate's counters, over all servers and labels.
+	// A counter with one of breakdownLabels also appears as name{value}.
 	CounterRates map[string]float64 `json:"counter_rates,omitempty"`
 }
 
@@ -138,6 +143,11 @@ func (o *Observer) scrapeServer(ctx context.Context, address string) (*serverSam
 				sample.rssBytes = metric.GetGauge().GetValue()
 			case strings.HasPrefix(name, metricPrefix) && metric.Counter != nil:
 				sample.counters[name] += metric.Counter.GetValue()
+				for _, label := range metric.Label {
+					if slices.Contains(breakdownLabels, label.GetName()) {
+						sample.counters[name+"{"+label.GetValue()+"}"] += metric.Counter.GetValue()
+					}
+				}
 			}
 		}
 		if strings.HasPrefix(name, metricPrefix+RoleStorage) {

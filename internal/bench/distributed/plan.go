@@ -52,6 +52,15 @@ func (p *Plan) listWindowBoundaries() []time.Duration {
 	return offsets
 }
 
+// listClientTenants returns the tenants of one generator's clients, of which it has at least one.
+func (p *Plan) listClientTenants(generatorIndex, generatorCount int) (tenants []int) {
+	all := p.Workload.ListClientTenants(max(p.ClientCount, generatorCount), p.TenantCount)
+	for index := generatorIndex; index < len(all); index += generatorCount {
+		tenants = append(tenants, all[index])
+	}
+	return tenants
+}
+
 // divideSchedule returns one generator's arrivals. A sum of independent Poisson processes is one.
 func (p *Plan) divideSchedule(generatorCount int) (share load.Schedule) {
 	for _, phase := range p.Schedule {

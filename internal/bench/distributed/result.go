@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	resultFormatVersion = 2
+	resultFormatVersion = 3
 	// maxResultBytes bounds a result file after decompression.
 	maxResultBytes = 1 << 30
 )
@@ -57,7 +57,8 @@ type Result struct {
 	WrongAnswers       int64
 	WrongAnswerSamples []check.Violation
 	History            *history.History
-	// Clocks relates the times of History to those of other generators.
+	SharedCalls        check.SharedCalls
+	// Clocks relates the times of History and SharedCalls to those of other generators.
 	Clocks ClockSamples
 }
 

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/bench/distributed"
@@ -12,6 +13,8 @@ const (
 	electionCounter   = "kvgate_storage_elections_won_total"
 	watchReplyCounter = "kvgate_storage_watch_replies_total"
 	watchBytesCounter = "kvgate_storage_watch_reply_bytes_total"
+	frameCounter      = "kvgate_frames_total"
+	cacheReadCounter  = "kvgate_gateway_cache_reads_total"
 )
 
 // Distributed is the merged report of many generators. Its common fields describe the phase named
@@ -36,6 +39,9 @@ type Distributed struct {
 	CheckedOperations int64    `json:"checked_operations"`
 	// SharedPartitions counts the history's partitions that several generators wrote.
 	SharedPartitions int `json:"shared_partitions"`
+	// SharedReads counts the gets of shared keys and flags, and CheckedSharedReads those compared with the other generators' calls.
+	SharedReads        int64 `json:"shared_reads"`
+	CheckedSharedReads int64 `json:"checked_shared_reads"`
 	// MaxClockErrorMs is the largest measured uncertainty of a time in the history, and MaxClockSkewMs the
 	// largest difference between two generators' clocks at the start.
 	MaxClockErrorMs Figure `json:"max_clock_error_ms"`
@@ -70,8 +76,37 @@ type Phase struct {
 	Failure string `json:"failure,omitempty"`
 	Measurement
 	MaxConcurrencyRatio Figure `json:"max_concurrency_ratio"`
+	// The frames of all servers by class, and their cache. They omit the servers that were not observed.
+	DataFramesPerAction      Figure       `json:"data_frames_per_action"`
+	ProbeFramesPerAction     Figure       `json:"probe_frames_per_action"`
+	HeartbeatFramesPerAction Figure       `json:"heartbeat_frames_per_action"`
+	CacheHitRatio            Figure       `json:"cache_hit_ratio"`
+	SharedWrites             SharedWrites `json:"shared_writes"`
 	// Servers has the observed servers by role.
 	Servers map[string]*distributed.ServerUsage `json:"servers"`
+}
+
+// SharedWrites describes the puts of shared keys and flags. The percentiles are those of the acknowledged ones.
+type SharedWrites struct {
+	PerSecond    Figure `json:"per_second"`
+	Unsuccessful int64  `json:"unsuccessful"`
+	P50Ms        Figure `json:"p50_ms"`
+	P99Ms        Figure `json:"p99_ms"`
+}
+
+// SetServerFigures derives the frames and the hit ratio from Servers.
+func (p *Phase) SetServerFigures() {
+	sumRates := func(counter string) float64 {
+		gateways, storage := p.Servers[distributed.RoleGateway], p.Servers[distributed.RoleStorage]
+		if gateways == nil || storage == nil {
+			return math.NaN()
+		}
+		return gateways.CounterRates[counter] + storage.CounterRates[counter]
+	}
+	p.DataFramesPerAction = Figure(sumRates(frameCounter+"{data}")) / p.ActionsPerSecond
+	p.ProbeFramesPerAction = Figure(sumRates(frameCounter+"{probe}")) / p.ActionsPerSecond
+	p.HeartbeatFramesPerAction = Figure(sumRates(frameCounter+"{heartbeat}")) / p.ActionsPerSecond
+	p.CacheHitRatio = Figure(sumRates(cacheReadCounter+"{hit}") / sumRates(cacheReadCounter))
 }
 
 // Event describes the period from the start of a disturbance until that of the next.
@@ -113,7 +148,8 @@ func (d *Distributed) ListRows() []Row {
 	}
 	rows = append(rows, Row{"highest passing rate", d.Capacity.String() + " actions/s"},
 		Row{"history", fmt.Sprintf("%d violations in %d operations, %d shared partitions, clock error %s ms, skew %s ms",
-			d.Violations, d.CheckedOperations, d.SharedPartitions, d.MaxClockErrorMs, d.MaxClockSkewMs)})
+			d.Violations, d.CheckedOperations, d.SharedPartitions, d.MaxClockErrorMs, d.MaxClockSkewMs)},
+		Row{"shared keys", fmt.Sprintf("%d of %d reads compared across generators", d.CheckedSharedReads, d.SharedReads)})
 	return append(rows, d.Common.ListRows()...)
 }
 
@@ -127,6 +163,12 @@ func (p *Phase) listRows() []Row {
 		rows = append(rows, Row{"", fmt.Sprintf("%d gateways %.2f cores (max %.2f), %d storage nodes %.2f cores (max %.2f); per second %.1f elections, %.0f watch replies of %.0f KiB",
 			gateways.Count, gateways.Cores, gateways.MaxCores, storage.Count, storage.Cores, storage.MaxCores,
 			storage.CounterRates[electionCounter], storage.CounterRates[watchReplyCounter], storage.CounterRates[watchBytesCounter]/1024)})
+		rows = append(rows, Row{"", fmt.Sprintf("frames per action: %s data, of which %s client requests, %s probe, %s heartbeat; cache hit ratio %s",
+			p.DataFramesPerAction, p.FramesPerAction, p.ProbeFramesPerAction, p.HeartbeatFramesPerAction, p.CacheHitRatio)})
+	}
+	if writes := p.SharedWrites; writes.PerSecond > 0 || writes.Unsuccessful > 0 {
+		rows = append(rows, Row{"", fmt.Sprintf("%s shared writes/s, p50 %s ms, p99 %s ms, %d unsuccessful",
+			writes.PerSecond, writes.P50Ms, writes.P99Ms, writes.Unsuccessful)})
 	}
 	if unobserved := p.Servers[distributed.RoleUnobserved]; unobserved != nil {
 		rows = append(rows, Row{"", fmt.Sprintf("%d servers restarted or did not answer", unobserved.Count)})

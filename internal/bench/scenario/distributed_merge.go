@@ -138,6 +138,7 @@ func (r *mergedRun) buildReport() *report.Distributed {
 	result := &report.Distributed{
 		GeneratorCount: r.GeneratorCount, GatewayCount: len(r.Gateways), Start: r.GetStart().UTC(), PreloadSeconds: report.Figure(r.MaxReadyIn.Seconds()),
 		UnsuccessfulActions: total.OfferedCount - total.SucceededCount, Phases: r.describePhases(),
+		SharedReads: r.Shared.ReadCount, CheckedSharedReads: r.Shared.CheckedReadCount,
 	}
 	result.Scenario, result.Workload, result.Seed, result.CPUCount = r.Name, "the workload in its parameters", r.Seed, r.CPUCount
 	result.WrongAnswers, result.WrongAnswerSamples = r.WrongAnswers, r.WrongAnswerSamples
@@ -183,6 +184,12 @@ func (r *mergedRun) describePhases() (phases []report.Phase) {
 				ServerCPUSeconds: serverCores * spec.Duration.Seconds(), ClientCPUSeconds: usage.ClientCPUSeconds, FrameCount: usage.FrameCount,
 			}, r.spec.MaxGeneratorLag),
 			MaxConcurrencyRatio: r.findMaxConcurrencyRatio(start, end),
+		}
+		phase.SetServerFigures()
+		writes := &r.SharedWrites[index]
+		phase.SharedWrites = report.SharedWrites{
+			PerSecond: report.Figure(total.PerSecond(writes.AcknowledgedCount)), Unsuccessful: writes.UnsuccessfulCount,
+			P50Ms: report.Figure(writes.Latency.PercentileMs(50)), P99Ms: report.Figure(writes.Latency.PercentileMs(99)),
 		}
 		phase.Failure = cmp.Or(phase.InvalidReason, r.spec.Search.findFailure(total, 0))
 		phases, start = append(phases, phase), end

@@ -10,8 +10,10 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/kiwave/kvgate/internal/bench/check"
 	"github.com/kiwave/kvgate/internal/bench/distributed"
 	"github.com/kiwave/kvgate/internal/bench/load"
+	"github.com/kiwave/kvgate/internal/bench/target"
 	"github.com/kiwave/kvgate/internal/testing/history"
 )
 
@@ -67,6 +69,32 @@ func TestMergeComputesTheFiguresOfEachEvent(t *testing.T) {
 	}
 	if result.Capacity != 200 || result.UnsuccessfulActions != 100 || !result.Valid {
 		t.Errorf("capacity=%v, unsuccessful_actions=%d, valid=%v, expected 200, 100 and true", result.Capacity, result.UnsuccessfulActions, result.Valid)
+	}
+}
+
+func TestMergeComparesSharedKeysOnTheReferenceClock(t *testing.T) {
+	const millisecond = time.Millisecond
+	// The second generator's clock is 1 s behind. The put of version 2 ends at 15,010 ms of the first one's.
+	for readStart, expectedCount := range map[time.Duration]int64{14_005 * millisecond: 0, 14_020 * millisecond: 1} {
+		result, err := mergeResults(writeSyntheticResults(t, func(result *distributed.Result) {
+			offset := time.Duration(result.Index) * time.Second
+			result.History = &history.History{IsSettled: true}
+			result.Clocks = distributed.ClockSamples{1: {{SentAt: 15*time.Second - offset, ReceivedAt: 15_001*millisecond - offset, Reference: time.Hour}}}
+			if result.Index == 1 {
+				result.SharedCalls.Reads = []check.SharedRead{{Sequence: 1, Count: 1, Version: 1, LastStart: readStart, FirstEnd: readStart + millisecond}}
+				return
+			}
+			result.SharedCalls.Writes = []check.SharedWrite{
+				{Sequence: 1, Status: target.OK, Version: 1, Start: -time.Second, End: -time.Second},
+				{Sequence: 2, Status: target.OK, Version: 2, Start: 15 * time.Second, End: 15_010 * millisecond},
+			}
+		}), MergeOptions{})
+		if result.WrongAnswers != expectedCount || strings.Contains(err.Error(), "stale") != (expectedCount > 0) {
+			t.Errorf("read_start=%s: wrong_answers=%d, err=%v, expected %d", readStart, result.WrongAnswers, err, expectedCount)
+		}
+		if writes := result.Phases[1].SharedWrites; math.Round(float64(writes.P99Ms)) != 10 {
+			t.Errorf("shared_writes=%+v, expected a p99 of 10 ms in the baseline", writes)
+		}
 	}
 }
 

@@ -50,7 +50,7 @@ func (b *testbed) runExperiment(ctx context.Context, run experiment) (result rep
 	}
 	b.printProgress("preloading %d keys, about %d MiB", b.spec.Workload.CountKeys(), b.spec.Workload.EstimateDataBytes()>>20)
 	if err = b.sweepKeys(ctx, "preload", b.workload.Preload); err == nil {
-		stopUpdates := b.workload.StartFlagUpdates(ctx, b.store)
+		stopUpdates := b.workload.StartUpdates(ctx, b.store)
 		result, err = run(ctx, b)
 		stopUpdates()
 	}

@@ -36,8 +36,8 @@ type Config struct {
 	ClientCount int
 	// TenantCount is the number of tenants, which are assigned to the clients in rotation.
 	TenantCount int
-	// FirstIndex is the number of clients in other processes that precede these in the rotation.
-	FirstIndex int
+	// Tenants, if set, has the number of each client's tenant instead.
+	Tenants    []int
 	Submission Submission
 }
 
@@ -52,7 +52,11 @@ func Dial(ctx context.Context, config Config) (*Target, error) {
 	t := &Target{submission: config.Submission}
 	for index := range config.ClientCount {
 		clientConfig := config.Client
-		clientConfig.Tenant += strconv.Itoa((config.FirstIndex + index) % config.TenantCount)
+		tenant := index % config.TenantCount
+		if config.Tenants != nil {
+			tenant = config.Tenants[index]
+		}
+		clientConfig.Tenant += strconv.Itoa(tenant)
 		instance, err := client.Dial(ctx, config.Access.Apply(clientConfig))
 		if err != nil {
 			return nil, errors.Join(fmt.Errorf("connect to gateways %v: %w", clientConfig.Seeds, err), t.Close())

@@ -81,7 +81,7 @@ func TestLostFlagUpdatesAreDetected(t *testing.T) {
 		store := memtarget.New()
 		w := preloadService(t, store)
 		store.Intercept = func(_ context.Context, calls []target.Call) { calls[0].Result.Status = target.OK }
-		framesBefore, stop := store.FrameCount(), w.StartFlagUpdates(t.Context(), store)
+		framesBefore, stop := store.FrameCount(), w.StartUpdates(t.Context(), store)
 		time.Sleep(1050 * time.Millisecond)
 		stop()
 		if count := store.FrameCount() - framesBefore; count != 10 {

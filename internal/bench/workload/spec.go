@@ -4,6 +4,8 @@ import (
 	"embed"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/yamlfile"
@@ -114,6 +116,8 @@ type SharedSpec struct {
 	Keys         int      `yaml:"keys" range:"0,100000000"`
 	Size         SizeSpec `yaml:"size"`
 	ZipfExponent float64  `yaml:"zipf_exponent" range:"0,10"`
+	// UpdatesPerSecond is the rate of puts that belong to no action.
+	UpdatesPerSecond float64 `yaml:"updates_per_second" range:"0,100000"`
 }
 
 // FlagsSpec is one partition that all users read. Its updates belong to no action.
@@ -160,6 +164,9 @@ func (s *Spec) Validate() error {
 	if s.Flags.UpdatesPerSecond > 0 && s.Flags.Keys == 0 {
 		errs = append(errs, fmt.Errorf("flags.updates_per_second=%v requires flags.keys above 0", s.Flags.UpdatesPerSecond))
 	}
+	if s.Shared.UpdatesPerSecond > 0 && s.Shared.Keys == 0 {
+		errs = append(errs, fmt.Errorf("shared.updates_per_second=%v requires shared.keys above 0", s.Shared.UpdatesPerSecond))
+	}
 	if tenants := s.Tenants; tenants.MultiTenantFraction > 0 && tenants.TenantsPerAction > tenants.Count {
 		errs = append(errs, fmt.Errorf("tenants.tenants_per_action=%d must not exceed tenants.count=%d", tenants.TenantsPerAction, tenants.Count))
 	}
@@ -187,6 +194,24 @@ func validateMix(name string, operations []operation, callCount float64, tables 
 		return fmt.Errorf("%s needs a weight above 0 for %v calls per action", name, callCount)
 	}
 	return nil
+}
+
+// ListClientTenants returns the tenant of each of clientCount clients that all get the same load. If the workload selects the
+// tenants, a busy one has more clients. Otherwise tenantCount tenants take turns.
+func (s *Spec) ListClientTenants(clientCount, tenantCount int) []int {
+	tenants := make([]int, clientCount)
+	var cumulativeWeights []float64
+	totalWeight := 0.0
+	for rank := range s.Tenants.Count {
+		totalWeight += math.Pow(float64(rank+1), -s.Tenants.ZipfExponent)
+		cumulativeWeights = append(cumulativeWeights, totalWeight)
+	}
+	for index := range tenants {
+		if tenants[index] = index % tenantCount; s.Tenants.Count > 0 {
+			tenants[index], _ = slices.BinarySearch(cumulativeWeights, totalWeight*(float64(index)+0.5)/float64(clientCount))
+		}
+	}
+	return tenants
 }
 
 // CountKeys returns the number of keys that Preload writes.

@@ -5,7 +5,6 @@
 package workload
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"time"
@@ -28,9 +27,13 @@ type Workload struct {
 }
 
 // Part is one of Count workloads that run in different processes. Each has users of its own, and
-// all read the same shared keys and flags.
+// all read and write the same shared keys and flags.
 type Part struct {
 	Index, Count int
+	// MaxSharedReadCount, if above 0, records the calls of shared keys and flags for TakeSharedCalls. Several parts need that.
+	MaxSharedReadCount int
+	// ClientCount, if above 0, is the number of the part's clients, whose tenants are those of Spec.ListClientTenants.
+	ClientCount int
 	// AcceptPartition, if set, restricts the workload to the partition keys that it accepts.
 	AcceptPartition func(partition string) bool
 }
@@ -46,11 +49,10 @@ func NewPart(spec Spec, keyPrefix string, seed uint64, part Part) (*Workload, er
 	if err := spec.Validate(); err != nil {
 		return nil, err
 	}
-	if part.Count > 1 && spec.WriteMix.SharedPut > 0 {
-		return nil, fmt.Errorf("write_mix.shared_put=%v must be 0 with %d generators: no single checker would see every write", spec.WriteMix.SharedPut, part.Count)
-	}
-	if part.Count > 1 && spec.Flags.UpdatesPerSecond > 0 {
-		return nil, fmt.Errorf("flags.updates_per_second=%v must be 0 with %d generators: no single checker would see every write", spec.Flags.UpdatesPerSecond, part.Count)
+	if spec.Tenants.Count > 0 && part.ClientCount > 0 {
+		// The clients' tenants have the distribution, so the actions are spread evenly over the clients.
+		spec.Tenants.Count, spec.Tenants.ZipfExponent = part.ClientCount, 0
+		spec.Tenants.TenantsPerAction = min(spec.Tenants.TenantsPerAction, part.ClientCount)
 	}
 	spec.Users = (spec.Users + part.Count - 1) / part.Count
 	spec.ActiveSessions = (spec.ActiveSessions + part.Count - 1) / part.Count
@@ -65,12 +67,13 @@ func NewPart(spec Spec, keyPrefix string, seed uint64, part Part) (*Workload, er
 		tenants:    newZipf(spec.Tenants.Count, spec.Tenants.ZipfExponent),
 		origin:     time.Now(),
 	}
-	largestValueBytes := 0
+	largestValueBytes, sharedCount := 0, 0
 	for index := range w.tables {
 		tablePrefix, firstUser := keyPrefix, 0
-		if part.Count > 1 && w.tables[index].isGlobal() {
-			w.tables[index].class = check.Constant
-		} else if part.Count > 1 {
+		if table := &w.tables[index]; table.isGlobal() && part.MaxSharedReadCount > 0 {
+			table.class, table.firstIndex = check.Shared, sharedCount
+			sharedCount += table.keyCount
+		} else if !table.isGlobal() && part.Count > 1 {
 			tablePrefix += "-" + strconv.Itoa(part.Index)
 			// The number alone is the shard key, so the parts must not share it.
 			firstUser = part.Index * spec.Users
@@ -79,13 +82,15 @@ func NewPart(spec Spec, keyPrefix string, seed uint64, part Part) (*Workload, er
 		largestValueBytes = max(largestValueBytes, w.tables[index].size.getMaxSize())
 	}
 	w.checker = check.New(check.Config{
-		RegisterCount:   w.tables[flagsTable].firstIndex + spec.Flags.Keys,
-		CounterCount:    spec.Users * spec.Counters.Keys,
-		LogCount:        spec.Users,
-		MaxValueBytes:   largestValueBytes,
-		ExpiryTolerance: spec.Sessions.ExpiryTolerance,
-		Seed:            seed,
-		Owner:           uint64(part.Index),
+		RegisterCount:      spec.describeTables()[flagsTable].firstIndex + spec.Flags.Keys - sharedCount,
+		SharedCount:        sharedCount,
+		MaxSharedReadCount: part.MaxSharedReadCount,
+		CounterCount:       spec.Users * spec.Counters.Keys,
+		LogCount:           spec.Users,
+		MaxValueBytes:      largestValueBytes,
+		ExpiryTolerance:    spec.Sessions.ExpiryTolerance,
+		Seed:               seed,
+		Owner:              uint32(part.Index),
 	})
 	return w, nil
 }
@@ -101,6 +106,11 @@ func (w *Workload) OmitFlagReads() *Workload {
 // Violations returns the number of wrong answers so far, and the first few of them.
 func (w *Workload) Violations() (count int64, samples []check.Violation) {
 	return w.checker.Violations()
+}
+
+// TakeSharedCalls returns the recorded calls of shared keys and flags, with times relative to origin.
+func (w *Workload) TakeSharedCalls(origin time.Time) *check.SharedCalls {
+	return w.checker.TakeSharedCalls(origin.Sub(w.origin))
 }
 
 // CountViolations returns the number of wrong answers so far that broke rule.

@@ -47,6 +47,8 @@ shared:
   keys: 10000
   size: {bytes: 200, spread: 0.5}
   zipf_exponent: 0.99
+  # Puts outside the actions, which select a key as the gets do. In a distributed run this is the total of all generators.
+  updates_per_second: 0
 
 # One partition that all users read. It is updated at a fixed rate, outside the actions.
 flags:
