@@ -35,7 +35,7 @@ const (
 	// Absent keys take gets and are never written.
 	Absent
 	// Shared keys take gets and puts through several checkers with one Seed, and are present before the first get.
-	// Each checker compares only its own answers; CheckSharedCalls compares those of all.
+	// Each checker compares only its own answers; CompareSharedCalls compares those of all.
 	Shared
 )
 

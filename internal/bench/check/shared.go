@@ -9,7 +9,7 @@ import (
 	"github.com/kiwave/kvgate/internal/bench/target"
 )
 
-// SharedCalls is what one checker saw of the Shared keys. CheckSharedCalls examines those of all checkers together.
+// SharedCalls is what one checker saw of the Shared keys. CompareSharedCalls examines those of all checkers together.
 type SharedCalls struct {
 	// Writes has every finished put.
 	Writes []SharedWrite

@@ -10,7 +10,7 @@ import (
 	"github.com/kiwave/kvgate/internal/bench/target"
 )
 
-// SharedVerdict is the result of CheckSharedCalls.
+// SharedVerdict is the result of CompareSharedCalls.
 type SharedVerdict struct {
 	// ReadCount counts all gets, and CheckedReadCount those that were compared with the other checkers' calls.
 	ReadCount, CheckedReadCount, WriteCount int64
@@ -30,9 +30,9 @@ type sharedWriteID struct {
 	writer uint32
 }
 
-// CheckSharedCalls takes the calls of every checker, by its Owner and on one clock. Versions order the puts of a key, so an
+// CompareSharedCalls takes the calls of every checker, by its Owner and on one clock. Versions order the puts of a key, so an
 // answer is stale exactly if one with a higher version ended before it began.
-func CheckSharedCalls(callsByOwner []*SharedCalls) (verdict SharedVerdict) {
+func CompareSharedCalls(callsByOwner []*SharedCalls) (verdict SharedVerdict) {
 	writes := map[sharedWriteID]*SharedWrite{}
 	var answers []sharedAnswer
 	for owner, calls := range callsByOwner {

@@ -32,7 +32,7 @@ func TestSharedCallsAreComparedAcrossCheckers(t *testing.T) {
 		"no such write":     {SharedCalls{Reads: []SharedRead{{Writer: 1, Sequence: 2, Version: 30, LastStart: 50, FirstEnd: 55}}}, RuleExtraWrite},
 	} {
 		var rule Rule
-		verdict := CheckSharedCalls([]*SharedCalls{{Writes: writes}, &test.calls})
+		verdict := CompareSharedCalls([]*SharedCalls{{Writes: writes}, &test.calls})
 		if len(verdict.Samples) > 0 {
 			rule = verdict.Samples[0].Rule
 		}

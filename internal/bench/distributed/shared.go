@@ -49,6 +49,6 @@ func (m *Merged) checkSharedCalls(results []*Result) {
 			})
 		}
 	}
-	m.Shared = check.CheckSharedCalls(callsByOwner)
+	m.Shared = check.CompareSharedCalls(callsByOwner)
 	m.addWrongAnswers(m.Shared.ViolationCount, m.Shared.Samples)
 }

@@ -61,7 +61,7 @@ func runPartsWithUpdates(t *testing.T, cacheAge time.Duration, maxReadCount int)
 			})
 		}
 		runs.Wait()
-		verdict = check.CheckSharedCalls(calls)
+		verdict = check.CompareSharedCalls(calls)
 	})
 	return verdict
 }
