@@ -76,6 +76,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Compression, the checksum and the hourly work](disk-work.md)
 - [The change feed](change-feed.md)
 - [Continuous backup](continuous-backup.md)
+- [Standby clusters](standby.md)
 - [Appends with sort keys that the shard assigns](append.md)
 - [The expiry of a Redis hash](hash-expiry.md)
 - [The packages of a storage node](storage-packages.md)

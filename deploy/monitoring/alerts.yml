@@ -192,6 +192,13 @@ groups:
         annotations:
           summary: Worker {{ $labels.worker }} of the continuous backup of {{ $labels.backup_namespace }} is over a minute behind.
           runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgatecontinuousbackupbehind
+      - alert: KvgateStandbyBehind
+        expr: max by (cluster, standby_namespace) (kvgate_storage_standby_lag_seconds) > 30
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The standby of {{ $labels.standby_namespace }} is over 30 s behind, or its switchover has not finished.
+          runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgatestandbybehind
       - alert: KvgateLogsDropped
         expr: increase(kvgate_log_dropped_records_total[10m]) > 0
         labels: {severity: ticket}

@@ -342,6 +342,21 @@ tests:
             exp_annotations:
               summary: Worker 2 of the continuous backup of chat is over a minute behind.
               runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgatecontinuousbackupbehind
+  - name: KvgateStandbyBehind
+    interval: 1m
+    input_series:
+      # The worker of the shards that n2 leads stops after 10 minutes.
+      - {series: 'kvgate_storage_standby_lag_seconds{cluster="b", instance="n1", standby_namespace="chat"}', values: 1x30}
+      - {series: 'kvgate_storage_standby_lag_seconds{cluster="b", instance="n2", standby_namespace="chat"}', values: 1x10 60+60x20}
+    alert_rule_test:
+      - {eval_time: 14m, alertname: KvgateStandbyBehind}
+      - eval_time: 20m
+        alertname: KvgateStandbyBehind
+        exp_alerts:
+          - exp_labels: {cluster: b, standby_namespace: chat, severity: ticket}
+            exp_annotations:
+              summary: The standby of chat is over 30 s behind, or its switchover has not finished.
+              runbook_url: https://github.com/kiwave/kvgate/blob/main/docs/monitoring.md#kvgatestandbybehind
   - name: KvgateLogsDropped
     interval: 1m
     input_series:

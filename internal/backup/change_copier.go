@@ -22,7 +22,7 @@ const (
 	// pagesPerTransfer is the number of pages in memory for each unit of Options.Parallelism.
 	pagesPerTransfer = 32
 	// chunkBytes is the most changes in one step.
-	chunkBytes = 6 << 20
+	chunkBytes = 2 << 20
 )
 
 // errNotStandby means that a shard of the target has another role than that of a loaded standby of the source.
@@ -125,11 +125,10 @@ func (r *rangeCopy) shrinkRange(ctx context.Context, last uint64) {
 }
 
 func (r *rangeCopy) loadPositions(ctx context.Context) error {
-	shard, err := r.target.cluster.openSnapshot(ctx, &wire.OpenRangeRequest{HashRange: r.hashRange, RowsOnly: true})
+	shard, err := r.target.cluster.readShardState(ctx, r.hashRange)
 	if err != nil {
-		return fmt.Errorf("read the position of hash=%016x: %w", r.hashRange.First, err)
+		return err
 	}
-	shard.close(ctx)
 	role := shard.State.FindRole(r.target.namespace.Id)
 	if role.GetMode() != wire.RoleStandby || !r.source.isPeerIn(role) || shard.State.IsRestoring(role.NamespaceId) {
 		return errNotStandby

@@ -81,5 +81,9 @@ func (c *Cluster) waitForShards(ctx context.Context, hasApplied func(*wire.Shard
 }
 
 func (c *Cluster) changeNamespaces(ctx context.Context, change *wire.NamespaceChange) (*wire.ClusterConfig, error) {
+	// A node of an earlier release would reject the request as malformed.
+	if !wire.RuleNamespaceLifeCycle.IsActive(c.entryVersion) {
+		return nil, fmt.Errorf("%w: the cluster has entry_version=%d; upgrade every storage node first", ErrConflict, c.entryVersion)
+	}
 	return c.sendAdminRequest(ctx, &wire.ClusterAdminRequest{Action: &wire.ClusterAdminRequest_ChangeNamespaces{ChangeNamespaces: change}})
 }

@@ -144,3 +144,19 @@ func (s *site) changeRole(ctx context.Context, shards []*wire.OpenRangeResponse,
 		return nil
 	})
 }
+
+// FetchRoles returns the state of the first shard, with which every switchover starts. It has the roles of the namespaces.
+func (c *Cluster) FetchRoles(ctx context.Context) (*wire.ShardState, error) {
+	shard, err := c.readShardState(ctx, newFullRange())
+	return shard.GetState(), err
+}
+
+// readShardState returns the confirmed state of the shard of the first hash.
+func (c *Cluster) readShardState(ctx context.Context, hashRange *wire.HashRange) (*wire.OpenRangeResponse, error) {
+	shard, err := c.openSnapshot(ctx, &wire.OpenRangeRequest{HashRange: hashRange, RowsOnly: true})
+	if err != nil {
+		return nil, fmt.Errorf("read the state of hash=%016x: %w", hashRange.First, err)
+	}
+	shard.close(ctx)
+	return shard.OpenRangeResponse, nil
+}

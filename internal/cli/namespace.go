@@ -31,21 +31,54 @@ type namespaceJSON struct {
 	// BackupID is that of the backup from which the namespace comes, if any.
 	BackupID string `json:"backup_id,omitempty"`
 	HasFeed  bool   `json:"feed"`
+	Role     string `json:"role"`
 }
 
-func describeNamespaces(config *wire.ClusterConfig) []namespaceJSON {
+// describeRole takes nil for a state that could not be read.
+func describeRole(state *wire.ShardState, namespaceID uint32) string {
+	switch role := state.FindRole(namespaceID); {
+	case state == nil:
+		return "unknown"
+	case role.GetIsSeeding():
+		return "seeding"
+	case role.GetMode() == wire.RolePrimary:
+		return "primary"
+	case role.Mode == wire.RoleStandby:
+		return "standby"
+	default:
+		return "switching"
+	}
+}
+
+// fetchRoles returns nil if the first shard does not answer in time, so that the list does not depend on it.
+func fetchRoles(ctx context.Context, pool *transport.Pool, addresses []string) *wire.ShardState {
+	cluster, err := backup.Connect(ctx, pool, addresses, backup.Options{})
+	if err != nil {
+		return nil
+	}
+	state, _ := cluster.FetchRoles(ctx)
+	return state
+}
+
+func describeNamespaces(config *wire.ClusterConfig, roles *wire.ShardState) []namespaceJSON {
 	described, backupIDs := []namespaceJSON{}, map[uint32]string{}
 	for _, restore := range config.Restores {
 		for _, namespace := range restore.ListNamespaces() {
-			backupIDs[namespace.Id] = backup.Hex(restore.BackupId).String()
+			if roles.FindRole(namespace.Id) == nil {
+				backupIDs[namespace.Id] = backup.Hex(restore.BackupId).String()
+			}
 			if !restore.IsPublished {
-				described = append(described, namespaceJSON{namespace.Name, namespace.Id, "restoring", backupIDs[namespace.Id], false})
+				described = append(described, namespaceJSON{
+					namespace.Name, namespace.Id, "restoring", backupIDs[namespace.Id], false, describeRole(roles, namespace.Id),
+				})
 			}
 		}
 	}
 	for _, namespace := range config.Namespaces {
 		hasFeed := config.Feeds.IsEnabled(namespace.Id)
-		described = append(described, namespaceJSON{namespace.Name, namespace.Id, "active", backupIDs[namespace.Id], hasFeed})
+		described = append(described, namespaceJSON{
+			namespace.Name, namespace.Id, "active", backupIDs[namespace.Id], hasFeed, describeRole(roles, namespace.Id),
+		})
 	}
 	return described
 }
@@ -54,20 +87,21 @@ func newNamespaceListCommand() *cobra.Command {
 	var flags clientFlags
 	command := &cobra.Command{
 		Use:     "list",
-		Short:   "List the namespaces, with those of unfinished restores",
+		Short:   "List the namespaces and their roles, with those of unfinished restores",
 		Example: "  kvgate namespace list --output json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return flags.runAdminRequest(command, func(ctx context.Context, pool *transport.Pool, addresses []string) error {
-				config, err := adminclient.FetchClusterConfig(ctx, pool, findStorageAddresses(ctx, pool, addresses),
-					flags.selector.ClusterID)
+				addresses = findStorageAddresses(ctx, pool, addresses)
+				config, err := adminclient.FetchClusterConfig(ctx, pool, addresses, flags.selector.ClusterID)
 				if err != nil {
 					return newUnreachableError(err)
 				}
-				namespaces, rows := describeNamespaces(config), []string{"NAME\tID\tSTATE\tFEED\tFROM BACKUP"}
+				namespaces := describeNamespaces(config, fetchRoles(ctx, pool, addresses))
+				rows := []string{"NAME\tID\tSTATE\tROLE\tFEED\tFROM BACKUP"}
 				for _, namespace := range namespaces {
-					rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s",
-						namespace.Name, namespace.ID, namespace.State, formatFeedState(namespace.HasFeed), namespace.BackupID))
+					rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%s",
+						namespace.Name, namespace.ID, namespace.State, namespace.Role, formatFeedState(namespace.HasFeed), namespace.BackupID))
 				}
 				return flags.printResult(command.OutOrStdout(), map[string]any{"namespaces": namespaces}, alignColumns(rows))
 			})

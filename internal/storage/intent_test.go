@@ -51,17 +51,20 @@ func runWithPreparedPair(t *testing.T, buildSecond func(key string) *wire.Operat
 func runInNamespace(t *testing.T, namespace *wire.Namespace, buildSecond func(key string) *wire.Operation, test func(*preparedPair)) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := sim.Start(t, sim.Options{Seed: 1, GatewayCount: 1, ShardCount: 2, Namespace: namespace})
-		secondKey := "b:b"
-		for cluster.FindShard(secondKey) == cluster.FindShard("a") {
-			secondKey += "b"
-		}
-		p := &preparedPair{t: t, cluster: cluster, first: buildIncrement("a"), second: buildSecond(secondKey)}
-		p.namespaceName = cmp.Or(namespace.GetName(), "default")
-		p.expectCode(buildPreparation(p.first, p.first, wire.PreparedWrite), wire.CodeOK)
-		p.expectCode(buildPreparation(p.second, p.first, wire.PreparedWrite), wire.CodeOK)
-		test(p)
+		test(preparePair(t, cluster, cmp.Or(namespace.GetName(), "default"), buildSecond))
 		cluster.CompareChecksums()
 	})
+}
+
+func preparePair(t *testing.T, cluster *sim.Cluster, namespaceName string, buildSecond func(key string) *wire.Operation) *preparedPair {
+	secondKey := "b:b"
+	for cluster.FindShard(secondKey) == cluster.FindShard("a") {
+		secondKey += "b"
+	}
+	p := &preparedPair{t: t, cluster: cluster, namespaceName: namespaceName, first: buildIncrement("a"), second: buildSecond(secondKey)}
+	p.expectCode(buildPreparation(p.first, p.first, wire.PreparedWrite), wire.CodeOK)
+	p.expectCode(buildPreparation(p.second, p.first, wire.PreparedWrite), wire.CodeOK)
+	return p
 }
 
 // expectCode sends operation through the gateway, again after each retryable failure.

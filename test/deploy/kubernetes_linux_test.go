@@ -254,6 +254,7 @@ func TestKubernetesManifestsFormAClusterAndGateRestarts(t *testing.T) {
 	k.requireIncrement(sidecar.address, int64(len(storagePods)+1))
 	k.runBackupJob()
 	k.runContinuousBackup()
+	k.runStandby()
 }
 
 // runContinuousBackup needs the key of runBackupJob.

@@ -51,6 +51,16 @@ func TestSystemdUnitsFormACluster(t *testing.T) {
 	// The operator's address, which names a storage node, also serves the data commands.
 	s.runAdminCommand(hosts[0]+":7400", "get", "counter", "")
 	s.runBackupUnits(hosts[0] + ":7400")
+	s.runStandbyUnits(hosts[0] + ":7400")
+}
+
+// getWorkerExecLine returns the ExecStart of an instance of a unit, with the variables of the example settingsName and then overrides.
+func (s *site) getWorkerExecLine(root, unit, instance, settingsName string, overrides []string) []string {
+	variables := regexp.MustCompile(`(?m)^\w+=.*$`).FindAllString(s.readFile(systemdDirectory, settingsName), -1)
+	execStart := execStartPattern.FindStringSubmatch(s.readFile(systemdDirectory, unit+"@.service"))[1]
+	shell, script, _ := strings.Cut(newPathReplacer(root).Replace(execStart), " -c ")
+	expanded := strings.NewReplacer("$$", "$", "%%", "%", "%i", instance, "'", "").Replace(script)
+	return slices.Concat([]string{"env"}, variables, overrides, []string{shell, "-c", expanded})
 }
 
 // runBackupUnits runs the ExecStart of each worker with the example's variables, and a directory as the location.
@@ -59,13 +69,8 @@ func (s *site) runBackupUnits(address string) {
 	keyPath := filepath.Join(s.createBackupKey(), "key")
 	s.linkPath(s.secrets+"/admin", filepath.Join(root, "etc/kvgate/admin"))
 	s.linkPath(filepath.Dir(keyPath), filepath.Join(root, "etc/kvgate/backup"))
-	variables := regexp.MustCompile(`(?m)^\w+=.*$`).FindAllString(s.readFile(systemdDirectory, "backup.env"), -1)
 	getExecLine := func(unit, instance, location string) []string {
-		execStart := execStartPattern.FindStringSubmatch(s.readFile(systemdDirectory, unit+"@.service"))[1]
-		shell, script, _ := strings.Cut(newPathReplacer(root).Replace(execStart), " -c ")
-		expanded := strings.NewReplacer("$$", "$", "%%", "%", "%i", instance, "'", "").Replace(script)
-		overrides := []string{"KVGATE_ADDRESS=" + address, "BACKUP_LOCATION=" + location}
-		return slices.Concat([]string{"env"}, variables, overrides, []string{shell, "-c", expanded})
+		return s.getWorkerExecLine(root, unit, instance, "backup.env", []string{"KVGATE_ADDRESS=" + address, "BACKUP_LOCATION=" + location})
 	}
 	continuousLocation := filepath.Join(s.TempDir(), "kvgate")
 	for _, instance := range []string{"1", "2"} {
@@ -114,7 +119,7 @@ func TestSystemdAcceptsTheUnitsAsHardened(t *testing.T) {
 	}
 	s, directory := newSite(t), t.TempDir()
 	s.requireNoError(os.CopyFS(directory, os.DirFS(systemdDirectory)))
-	for _, role := range []string{"storage", "gateway", "sidecar", "backup@", "continuous-backup@"} {
+	for _, role := range []string{"storage", "gateway", "sidecar", "backup@", "continuous-backup@", "standby@"} {
 		path := filepath.Join(directory, "kvgate-"+role+".service")
 		s.requireNoError(os.WriteFile(path, []byte(strings.ReplaceAll(s.readFile(path), installedPath, binaryPath)), 0o644))
 		// An unknown key is only a warning, which names the file.

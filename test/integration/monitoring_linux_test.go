@@ -88,14 +88,20 @@ func TestMonitoringOfASecureCluster(t *testing.T) {
 		commands := &transferCluster{Cluster: cluster, t: t, ctx: ctx}
 		worker := commands.startCommand("", "backup", t.TempDir(), "--namespace=default", "--continuous")
 		defer func() { _, _ = worker.Process.Kill(), worker.Wait() }()
+		source, configPath := startTransferCluster(t, 3, 1), filepath.Join(t.TempDir(), "config.yaml")
+		requireNoError(t, os.WriteFile(configPath, []byte("namespaces: [default, chat]\n"), 0o600))
+		source.runCommand("", "config", "apply", configPath)
+		standby := commands.startCommand("", "replicate", "chat", "--from", source.ManifestPath())
+		defer func() { _, _ = standby.Process.Kill(), standby.Wait() }()
 		var exposition string
-		waitUntil(ctx, t, "the controller and the backup have run", func() bool {
+		waitUntil(ctx, t, "the controller, the backup and the standby have run", func() bool {
 			exposition = ""
 			for _, node := range manifest.Nodes {
 				_, body := fetchURL(t, adminClient, credentials.FormatURL(node.AdminAddress, "/metrics"))
 				exposition += body
 			}
-			return strings.Contains(exposition, "\nkvgate_cluster_shards ") && strings.Contains(exposition, "\nkvgate_storage_backup_")
+			return strings.Contains(exposition, "\nkvgate_cluster_shards ") && strings.Contains(exposition, "\nkvgate_storage_backup_") &&
+				strings.Contains(exposition, "\nkvgate_storage_standby_")
 		})
 		if count := strings.Count(exposition, "\nkvgate_cluster_shards 4\n"); count != 1 {
 			t.Errorf("%d nodes export kvgate_cluster_shards 4, expected only the metadata leader", count)

@@ -32,7 +32,7 @@ var (
 
 // TestSubstitutionsMatch always runs, so that an edit of the product cannot disable a mutation.
 func TestSubstitutionsMatch(t *testing.T) {
-	for _, planted := range slices.Concat(mutations, quorumReadMutations, feedMutations, cacheMutations) {
+	for _, planted := range slices.Concat(mutations, quorumReadMutations, feedMutations, cacheMutations, standbyMutations) {
 		t.Run(planted.name, func(t *testing.T) { applySubstitutions(t, planted.substitutions) })
 	}
 }
@@ -44,7 +44,7 @@ func TestSimulationDetectsMutations(t *testing.T) {
 	unmodifiedBinary := buildTests(t, "./internal/testing/sim", nil)
 	// A build uses few cores, so other mutations simulate meanwhile.
 	semaphore := make(chan struct{}, max(runtime.GOMAXPROCS(0)/8, 1))
-	for _, planted := range slices.Concat(mutations, quorumReadMutations, feedMutations, cacheMutations) {
+	for _, planted := range slices.Concat(mutations, quorumReadMutations, feedMutations, cacheMutations, standbyMutations) {
 		t.Run(planted.name, func(t *testing.T) {
 			t.Parallel()
 			semaphore <- struct{}{}
@@ -151,6 +151,7 @@ func runSeed(ctx context.Context, t *testing.T, binary string, seed int, expecte
 	command := exec.CommandContext(ctx, binary, "-test.run=^TestSimulation$", fmt.Sprint("-sim.first-seed=", seed),
 		"-sim.child-output="+t.TempDir(),
 		fmt.Sprint("-sim.feed=", slices.Contains(expectedPromises, history.PromiseChangeFeed)),
+		fmt.Sprint("-sim.standby=", slices.Contains(expectedPromises, history.PromiseStandby)),
 		fmt.Sprint("-sim.cache=", slices.Contains(expectedPromises, history.PromiseCachedRead)))
 	command.Env = append(os.Environ(), "GOGC=400", "GOMAXPROCS=1")
 	output, err := command.CombinedOutput()

@@ -324,6 +324,9 @@ func (p *pipeline) applyResult(calls []call, sent *group, operation *wire.Operat
 	case rediscmd.IsConflict(operation, result):
 		calls[sent.first].reply = abortedReply
 		return true
+	case code == wire.CodeReadOnly:
+		p.failLeadingWrites(calls, sent, operation, result)
+		return true
 	case code == wire.CodeOutcomeUnknown:
 		p.unresolved.addWrite(operation.PartitionKey, operation.RequestId)
 	}
