@@ -755,7 +755,9 @@ type CacheLogRequest struct {
 	Push *CacheUpdate `protobuf:"bytes,7,opt,name=push,proto3" json:"push,omitempty"`
 	Term uint64       `protobuf:"varint,8,opt,name=term,proto3" json:"term,omitempty"`
 	// The process that had started before the push's last batch was proposed, or 0. Only it may take its first position from the push.
-	Incarnation   uint64 `protobuf:"fixed64,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"fixed64,9,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The recipient of a push also sends it to these nodes, and answers for all of them.
+	GroupNodeIds  []uint64 `protobuf:"fixed64,460,rep,packed,name=group_node_ids,json=groupNodeIds,proto3" json:"group_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +855,13 @@ func (x *CacheLogRequest) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *CacheLogRequest) GetGroupNodeIds() []uint64 {
+	if x != nil {
+		return x.GroupNodeIds
+	}
+	return nil
+}
+
 type CacheLogResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The position of the append, or of the pushed node. It is 0 after a failure, and if that node has none.
@@ -860,9 +869,11 @@ type CacheLogResponse struct {
 	// From a pushed node of the request's generation.
 	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// After a failed append: the log's leader, if the node knows it.
-	LeaderNodeId  uint64 `protobuf:"fixed64,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaderNodeId uint64 `protobuf:"fixed64,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	// Parallel to the request's group_node_ids. The response of a node that has not answered in time is empty.
+	GroupResponses []*CacheLogResponse `protobuf:"bytes,460,rep,name=group_responses,json=groupResponses,proto3" json:"group_responses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CacheLogResponse) Reset() {
@@ -914,6 +925,13 @@ func (x *CacheLogResponse) GetLeaderNodeId() uint64 {
 		return x.LeaderNodeId
 	}
 	return 0
+}
+
+func (x *CacheLogResponse) GetGroupResponses() []*CacheLogResponse {
+	if x != nil {
+		return x.GroupResponses
+	}
+	return nil
 }
 
 var File_internal_wire_cache_proto protoreflect.FileDescriptor
@@ -980,7 +998,7 @@ const file_internal_wire_cache_proto_rawDesc = "" +
 	"\x06update\x18\x02 \x01(\v2\x16.kvgate.v1.CacheUpdateR\x06update\x12+\n" +
 	"\x11cacheable_indexes\x18\x03 \x03(\rR\x10cacheableIndexes\x12(\n" +
 	"\x04rows\x18\x04 \x03(\v2\x14.kvgate.v1.CachedRowR\x04rows\x12,\n" +
-	"\x12confirming_node_id\x18\x05 \x01(\x06R\x10confirmingNodeId\"\xc0\x02\n" +
+	"\x12confirming_node_id\x18\x05 \x01(\x06R\x10confirmingNodeId\"\xe7\x02\n" +
 	"\x0fCacheLogRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -996,11 +1014,13 @@ const file_internal_wire_cache_proto_rawDesc = "" +
 	"\x06append\x18\x06 \x01(\v2\x15.kvgate.v1.CacheBatchR\x06append\x12*\n" +
 	"\x04push\x18\a \x01(\v2\x16.kvgate.v1.CacheUpdateR\x04push\x12\x12\n" +
 	"\x04term\x18\b \x01(\x04R\x04term\x12 \n" +
-	"\vincarnation\x18\t \x01(\x06R\vincarnation\"v\n" +
+	"\vincarnation\x18\t \x01(\x06R\vincarnation\x12%\n" +
+	"\x0egroup_node_ids\x18\xcc\x03 \x03(\x06R\fgroupNodeIds\"\xbd\x01\n" +
 	"\x10CacheLogResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12$\n" +
-	"\x0eleader_node_id\x18\x03 \x01(\x06R\fleaderNodeIdB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
+	"\x0eleader_node_id\x18\x03 \x01(\x06R\fleaderNodeId\x12E\n" +
+	"\x0fgroup_responses\x18\xcc\x03 \x03(\v2\x1b.kvgate.v1.CacheLogResponseR\x0egroupResponsesB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_cache_proto_rawDescOnce sync.Once
@@ -1043,11 +1063,12 @@ var file_internal_wire_cache_proto_depIdxs = []int32{
 	6,  // 10: kvgate.v1.CacheReport.rows:type_name -> kvgate.v1.CachedRow
 	5,  // 11: kvgate.v1.CacheLogRequest.append:type_name -> kvgate.v1.CacheBatch
 	8,  // 12: kvgate.v1.CacheLogRequest.push:type_name -> kvgate.v1.CacheUpdate
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	11, // 13: kvgate.v1.CacheLogResponse.group_responses:type_name -> kvgate.v1.CacheLogResponse
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_cache_proto_init() }
