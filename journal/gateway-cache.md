@@ -108,6 +108,32 @@ A hot set of 10,000 keys refills quickly through 4 gateways. This says little ab
 
 On a busy real machine, a Redis `SET` took 8.4 ms in a cached partition and 4.7 ms in another.
 
+## Pushes in groups
+
+The figures above give a message no CPU time. At 700 writes a second the leader commits a batch every 5 ms, and with 120 nodes it then made 24,000 round trips a second. That is twice what a whole
+storage machine of [the fleet's runs](scaling.md) can do, and the node also leads 34 other shards. The same test showed it once each read and write of a connection cost a node 50 µs:
+`-cache.gateways=10 -cache.stages=1000 -cache.storage=120 -cache.packet-cost=50us -cache.round-trip=2ms`. Each row is one run, and 10,000 frames a second saturate such a node.
+
+| Nodes | Pushes | Frames a second from the busiest node | From the median node | Write p50 | Write p99 |
+| --- | --- | --- | --- | --- | --- |
+| 24 | To each node | 9,400 | 1,780 | 17 ms | 21 ms |
+| 24 | To groups | 3,800 | 1,880 | 20 ms | 26 ms |
+| 120 | To each node | 10,400 | 660 | 56 ms | 69 ms |
+| 120 | To groups | 3,400 | 930 | 22 ms | 34 ms, and 25 in the second phase |
+| 120, with free messages and a round trip of 0.75 ms | To groups | 3,500 | 930 | 10 ms | 13 ms, from 12 |
+
+So a write pays one more round trip, and the leader is no longer the cluster's busiest node by a factor of 16. The groups change only who carries a push: the leader still records each node's own
+position and process, so the model's rules are as before.
+
+| Option | Verdict |
+| --- | --- |
+| Fewer batches | Rejected. A spacing of 20 ms alone uses up the target for a write's p99, and 360 nodes would need 60 |
+| Push at once only to two zones, which cover every pair | Rejected. It saves a third, and any slow node of those zones then delays a write |
+| A fixed node for each group | Rejected. Six nodes would double their frames, in place of 10% more for all |
+| Groups without a pair, and a random node for each push | Chosen. One slow group leaves a node of every pair. Two slow groups delay a write, by up to 125 ms and once in 5 s for each node |
+
+The seeded simulation has too few nodes for groups. A build that groups from two recipients on passed its directed tests and 40 seeds with the cache.
+
 ## Checks, and what they found
 
 `test/model/gatewaycache` has the model, and a counterexample for the removal of each rule. `make simulate CACHE=true` changes the prefixes and audits the

@@ -43,6 +43,7 @@ type Sequencer struct {
 	sharing PairSet
 	awaited [][2]*member
 	members map[uint64]*member
+	groups  [][]uint64
 	// mayChangePairs saves the comparison of the sets for most batches.
 	mayChangePairs bool
 }
@@ -112,6 +113,7 @@ func (s *Sequencer) updateMembers() {
 		members[nodeID].isRetired = s.state.FindNode(nodeID).IsRetired()
 	}
 	s.members = members
+	s.groups = buildGroups(s.ListRecipients(), s.state, s.sharing, s.required)
 	s.awaited = nil
 	s.mayChangePairs = true
 	for pair := range s.required {

@@ -16,10 +16,8 @@ import (
 const (
 	// maxPushesPerSecond spaces the batches, each of which is a round trip to every node: by 5 ms with 120 nodes.
 	maxPushesPerSecond = 24_000
-	// idlePushInterval separates the pushes that only find silent and restarted nodes, and is the timeout of every push.
-	idlePushInterval = cachelog.SilenceTimeout / 4
-	// pushRetryDelay doubles with each failure, up to idlePushInterval.
-	pushRetryDelay = 4 * time.Millisecond
+	// maxBatchSpacing bounds that in a larger cluster. What a batch costs each node does not grow with the cluster.
+	maxBatchSpacing = 5 * time.Millisecond
 	// commitTimeout bounds the wait of a batch in the shard's queue.
 	commitTimeout = time.Second
 )
@@ -38,8 +36,9 @@ type leader struct {
 	sequencer *cachelog.Sequencer
 	// waiters is in the order of their positions.
 	waiters []waiter
-	// pushers wakes the goroutine of each recipient.
-	pushers map[uint64]lifecycle.Signal
+	// recipients is by node ID, and groupWakes wakes the goroutine of each of the sequencer's groups.
+	recipients map[uint64]*recipient
+	groupWakes []lifecycle.Signal
 }
 
 // waiter is an append that is not effective yet.
@@ -69,8 +68,8 @@ func (s *Service) getLeader(hasAppend bool) *leader {
 	}
 	started := &leader{
 		service: s, member: member, term: current.Term, generation: clusterState.GetGeneration(), wake: lifecycle.NewSignal(),
-		sequencer: cachelog.NewSequencer(time.Now(), s.config.NodeID, current.Term, state.CacheLog, clusterState, &s.tail),
-		pushers:   map[uint64]lifecycle.Signal{},
+		sequencer:  cachelog.NewSequencer(time.Now(), s.config.NodeID, current.Term, state.CacheLog, clusterState, &s.tail),
+		recipients: map[uint64]*recipient{},
 	}
 	started.ctx, started.cancel = context.WithCancel(s.config.Scope.Context())
 	if !s.config.Scope.Spawn(started.run) {
@@ -98,7 +97,7 @@ func (l *leader) run() {
 		l.sequencer.ObserveCluster(startedAt, state)
 		l.answerWaitersLocked()
 		next := l.sequencer.Propose()
-		recipientCount := len(l.pushers)
+		recipientCount := len(l.recipients)
 		l.startPushersLocked()
 		l.mutex.Unlock()
 		if next == nil {
@@ -113,7 +112,7 @@ func (l *leader) run() {
 		if !host.CanAppend() || !l.commit(next) {
 			return
 		}
-		contexttime.Sleep(l.ctx, time.Duration(recipientCount)*time.Second/maxPushesPerSecond-time.Since(startedAt))
+		contexttime.Sleep(l.ctx, min(time.Duration(recipientCount)*time.Second/maxPushesPerSecond, maxBatchSpacing)-time.Since(startedAt))
 	}
 }
 
@@ -148,9 +147,7 @@ func (l *leader) commit(next *wire.CacheLog) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.sequencer.Commit()
-	for _, wake := range l.pushers {
-		wake.Notify()
-	}
+	l.wakePushersLocked()
 	l.answerWaitersLocked()
 	return true
 }
@@ -195,73 +192,4 @@ func (l *leader) expireWaiters(now time.Time) {
 		}
 		return isExpired
 	})
-}
-
-func (l *leader) startPushersLocked() {
-	for _, nodeID := range l.sequencer.ListRecipients() {
-		if l.pushers[nodeID] == nil {
-			wake := lifecycle.NewSignal()
-			l.pushers[nodeID] = wake
-			l.service.config.Scope.Spawn(func() { l.runPusher(nodeID, wake) })
-		}
-	}
-}
-
-// runPusher has one push in flight, so a slow node gets several batches at once and delays no other.
-func (l *leader) runPusher(nodeID uint64, wake lifecycle.Signal) {
-	timer := time.NewTimer(idlePushInterval)
-	defer timer.Stop()
-	isIdlePushDue, retryDelay := false, pushRetryDelay
-	for {
-		request, isUrgent, isRecipient := l.buildPush(nodeID)
-		switch {
-		case !isRecipient:
-			return
-		case request == nil || !isUrgent && !isIdlePushDue:
-			timer.Reset(idlePushInterval)
-			select {
-			case <-wake:
-			case <-timer.C:
-				isIdlePushDue = true
-			case <-l.ctx.Done():
-				return
-			}
-		case l.push(request):
-			isIdlePushDue = false
-			retryDelay = pushRetryDelay
-		case contexttime.Sleep(l.ctx, retryDelay):
-			retryDelay = min(2*retryDelay, idlePushInterval)
-		default:
-			return
-		}
-	}
-}
-
-func (l *leader) buildPush(nodeID uint64) (request *wire.CacheLogRequest, isUrgent, isRecipient bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.sequencer == nil || !l.sequencer.IsRecipient(nodeID) {
-		delete(l.pushers, nodeID)
-		return nil, false, false
-	}
-	request, isUrgent = l.sequencer.BuildPush(nodeID)
-	return request, isUrgent, true
-}
-
-// push reports whether the node has answered.
-func (l *leader) push(request *wire.CacheLogRequest) bool {
-	ctx, cancel := context.WithTimeout(l.ctx, idlePushInterval)
-	defer cancel()
-	response := l.service.router.call(ctx, request)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.sequencer == nil {
-		return false
-	}
-	l.sequencer.RecordResponse(time.Now(), request.ToNodeId, response)
-	if response.GetPosition() == 0 {
-		l.wake.Notify()
-	}
-	l.answerWaitersLocked()
-	return response.GetIncarnation() != 0
 }

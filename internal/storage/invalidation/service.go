@@ -156,7 +156,11 @@ func (s *Service) serve(request *wire.CacheLogRequest, reply func(*wire.CacheLog
 			s.router.preferRelay(request.FromNodeId, true)
 		}
 		position := s.tail.Apply(request.Push, request.Incarnation == s.config.Incarnation)
-		reply(&wire.CacheLogResponse{Position: position, Incarnation: s.config.Incarnation})
+		if response := (&wire.CacheLogResponse{Position: position, Incarnation: s.config.Incarnation}); len(request.GroupNodeIds) > 0 {
+			s.router.pushToGroup(request, response, reply)
+		} else {
+			reply(response)
+		}
 	case request.Append != nil && cachelog.IsValidBatch(request.Append):
 		s.serveAppend(request, reply)
 	default:

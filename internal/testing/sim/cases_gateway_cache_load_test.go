@@ -11,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/testing/sim"
+	"github.com/kiwave/kvgate/internal/testing/simnet"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -19,12 +21,14 @@ var (
 	cacheGatewayCount = flag.Int("cache.gateways", 6, "the gateways of TestCacheHitsUnderSharedWrites")
 	cacheStorageCount = flag.Int("cache.storage", 4, "its storage nodes, each with two shards")
 	cacheDuration     = flag.Duration("cache.duration", time.Second, "the virtual time of each of its phases")
+	cacheRoundTrip    = flag.Duration("cache.round-trip", 750*time.Microsecond, "the mean round trip of its network")
+	cachePacketCost   = flag.Duration("cache.packet-cost", 0, "the CPU time that each read or write of a connection costs a storage node")
+	cacheStageRate    = flag.Int("cache.stages", 133, "the requests a second of each gateway")
 )
 
-// The rates are those of a gateway, and of the whole cluster, at 2M calls a second with 600 gateways.
+// The default rates are those of a gateway, and of the whole cluster, at 2M calls a second with 600 gateways.
 const (
 	sharedKeyCount   = 10_000
-	stageInterval    = time.Second / 133
 	sharedWriteDelay = time.Second / 700
 )
 
@@ -89,10 +93,15 @@ func (l *sharedLoad) runPhase(name string, gatewayNames []string) float64 {
 		return counts
 	}
 	before := countOutcomes()
+	frameCounts := map[string]int{}
+	l.setFilter(func(sent frame) frameAction {
+		frameCounts[sent.from]++
+		return deliverFrame
+	})
 	l.readTimes = nil
 	l.writeTimes = nil
 	for index, gatewayName := range gatewayNames {
-		startLoop(index, stageInterval, func(random *rand.Rand, keys *rand.Zipf) func() {
+		startLoop(index, time.Second/time.Duration(*cacheStageRate), func(random *rand.Rand, keys *rand.Zipf) func() {
 			userKey := fmt.Sprint("user", random.Uint64())
 			indexes := []uint64{keys.Uint64(), keys.Uint64(), keys.Uint64()}[:2+random.IntN(3)/2]
 			return func() { l.readKeys(gatewayName, userKey, indexes) }
@@ -108,6 +117,10 @@ func (l *sharedLoad) runPhase(name string, gatewayNames []string) float64 {
 		}
 	})
 	group.Wait()
+	l.setFilter(nil)
+	sentCounts := slices.Sorted(maps.Values(frameCounts))
+	l.t.Logf("%s: the median node sends %.0f frames a second, and the busiest %.0f", name,
+		float64(sentCounts[len(sentCounts)/2])/cacheDuration.Seconds(), float64(slices.Max(sentCounts))/cacheDuration.Seconds())
 	counts, totalCount := countOutcomes(), 0.0
 	for index := range counts {
 		counts[index] -= before[index]
@@ -127,7 +140,7 @@ func (l *sharedLoad) runPhase(name string, gatewayNames []string) float64 {
 func TestCacheHitsUnderSharedWrites(t *testing.T) {
 	options := sim.Options{
 		GatewayCount: *cacheGatewayCount, StorageCount: *cacheStorageCount, ShardCount: 2 * *cacheStorageCount,
-		NetworkLatency: 250 * time.Microsecond, OmitsSyncedCopies: true,
+		NetworkLatency: *cacheRoundTrip / 3, OmitsSyncedCopies: true,
 	}
 	runCacheScenario(t, options, func(t *testing.T, s cacheScenario) {
 		load, gatewayNames := &sharedLoad{cacheScenario: s}, s.GatewayNames()
@@ -160,5 +173,9 @@ func TestCacheHitsUnderSharedWrites(t *testing.T) {
 		if pausedRatio := load.runPhase("paused node and gateway", gatewayNames[1:]); min(healthyRatio, pausedRatio) < minHitRatio {
 			t.Errorf("hit_ratio=%.3f, and %.3f during the pauses, expected at least %.2f", healthyRatio, pausedRatio, minHitRatio)
 		}
-	}, disableController)
+	}, disableController, func(_ string, config *node.StorageConfig) {
+		if *cachePacketCost > 0 {
+			config.Network = simnet.NewProcessor(config.Network, simnet.Costs{Call: *cachePacketCost}, 1)
+		}
+	})
 }
