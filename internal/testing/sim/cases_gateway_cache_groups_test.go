@@ -41,7 +41,7 @@ func TestNodesShareThePushesOfTheLog(t *testing.T) {
 			}
 		}
 		requireGroups()
-		others := s.listOtherNodes(slices.Concat(slices.Collect(maps.Keys(s.GetReplicas(1))), slices.Collect(maps.Keys(s.GetReplicas(2))))...)
+		others := s.listOtherNodes(slices.AppendSeq(slices.Collect(maps.Keys(s.GetReplicas(1))), maps.Keys(s.GetReplicas(2)))...)
 		for _, fault := range []struct {
 			name         string
 			inject, heal func()
@@ -55,10 +55,10 @@ func TestNodesShareThePushesOfTheLog(t *testing.T) {
 				t.Errorf("%s: a write took %s of virtual time, expected at most %s", fault.name, slowest, maxWriteTime)
 			}
 			fault.heal()
-			time.Sleep(time.Second)
+			// Until then, the node's pushes may pass through a relay, which the next fault could hit.
+			time.Sleep(6 * time.Second)
+			requireGroups()
 		}
-		time.Sleep(5 * time.Second)
-		requireGroups()
 	}, disableController)
 }
 
