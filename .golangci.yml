@@ -108,6 +108,7 @@ linters:
           allow:
             - github.com/kiwave/kvgate/internal/backup
             - github.com/kiwave/kvgate/internal/adminclient
+            - github.com/kiwave/kvgate/internal/contexttime
             - github.com/kiwave/kvgate/internal/redis/rediscmd
             - github.com/kiwave/kvgate/internal/topology
             - github.com/kiwave/kvgate/internal/transport

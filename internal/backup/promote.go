@@ -125,7 +125,9 @@ func (s *switchover) catchUp(ctx context.Context, ranges []*wire.HashRange, requ
 }
 
 func (s *switchover) buildChange(mode wire.RoleMode, peer *site, positions []*wire.StandbyPosition) *wire.RoleChange {
-	return &wire.RoleChange{Mode: mode, Epoch: s.epoch, PeerClusterId: peer.cluster.ID(), PeerNamespaceId: peer.namespace.Id, Positions: positions}
+	return &wire.RoleChange{
+		Mode: mode, Epoch: s.epoch, PeerClusterId: peer.cluster.ID(), PeerNamespaceId: peer.namespace.Id, Positions: positions,
+	}
 }
 
 func (s *switchover) changeRoles(ctx context.Context) error {
@@ -187,7 +189,9 @@ func (s *switchover) promoteTarget(ctx context.Context) error {
 	if err := target.updateSurvey(ctx); err != nil {
 		return err
 	}
-	if target.hasRole(func(role *wire.ShardRole) bool { return role.GetMode() != wire.RolePrimary || role.GetEpoch() != s.epoch }) {
+	if target.hasRole(func(role *wire.ShardRole) bool {
+		return role.GetMode() != wire.RolePrimary || role.GetEpoch() != s.epoch
+	}) {
 		return fmt.Errorf("%w: another command has changed the role of %s", ErrConflict, target)
 	}
 	return nil

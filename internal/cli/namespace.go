@@ -101,7 +101,8 @@ func newNamespaceListCommand() *cobra.Command {
 				rows := []string{"NAME\tID\tSTATE\tROLE\tFEED\tFROM BACKUP"}
 				for _, namespace := range namespaces {
 					rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%s",
-						namespace.Name, namespace.ID, namespace.State, namespace.Role, formatFeedState(namespace.HasFeed), namespace.BackupID))
+						namespace.Name, namespace.ID, namespace.State, namespace.Role, formatFeedState(namespace.HasFeed),
+						namespace.BackupID))
 				}
 				return flags.printResult(command.OutOrStdout(), map[string]any{"namespaces": namespaces}, alignColumns(rows))
 			})

@@ -23,7 +23,7 @@ type sourceFlags struct {
 
 func (f *sourceFlags) register(command *cobra.Command) {
 	command.Flags().StringVar(&f.location, "from", "", "the source cluster: comma-separated host:port as for --address, or a cluster.json")
-	command.Flags().StringVar(&f.credentials, "from-credentials", "", "`directory` with the admin certificate of the source, if it is secure")
+	command.Flags().StringVar(&f.credentials, "from-credentials", "", "`directory` with the admin certificate of a secure source")
 }
 
 // runWithClusters is runStorageTransfer with a connection to the source too.
@@ -61,7 +61,7 @@ func newReplicateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "replicate NAMESPACE --from SOURCE",
 		Short: "Keep a read-only standby of another cluster's namespace",
-		Long: "Copy a namespace from the source into this cluster, and then apply each of its writes, until SIGTERM. The copy serves reads.\n" +
+		Long: "Copy a namespace from the source into this cluster, and then apply each of its writes, until SIGTERM.\n" +
 			"The command outlasts outages of both clusters, and the same command continues after an exit.\n" +
 			"After a switchover with 'kvgate promote', it copies in the other direction.",
 		Example: "  kvgate replicate chat --from east.example:7400 --address west.example:7400",
@@ -126,7 +126,8 @@ func newPromoteCommand() *cobra.Command {
 				primaryID, standbyID := backup.Hex(target.ID()), backup.Hex(source.ID())
 				return flags.printResult(command.OutOrStdout(),
 					map[string]any{"namespace": name, "primary_cluster_id": primaryID, "standby_cluster_id": standbyID},
-					fmt.Sprintf("Namespace %s accepts writes in cluster %s, and cluster %s is its standby. Point the clients at the former.",
+					fmt.Sprintf("Namespace %s accepts writes in cluster %s, and cluster %s is its standby. "+
+						"Point the clients at the former.",
 						name, primaryID, standbyID))
 			})
 		},
@@ -157,7 +158,9 @@ func (f *transferFlags) printLoss(command *cobra.Command, name string, loss back
 	if loss.Cursor != nil {
 		cursor, rows := loss.Cursor.Encode(), []string{"FIRST HASH\tLAST HASH\tCOMPLETE UP TO"}
 		for _, position := range loss.Positions {
-			described := resolvedRangeJSON{backup.Hex(position.First), backup.Hex(position.Last), time.UnixMilli(int64(position.ResolvedTimeMs)).UTC()}
+			described := resolvedRangeJSON{
+				backup.Hex(position.First), backup.Hex(position.Last), time.UnixMilli(int64(position.ResolvedTimeMs)).UTC(),
+			}
 			ranges = append(ranges, described)
 			rows = append(rows, fmt.Sprintf("%s\t%s\t%s", described.First, described.Last, backup.FormatTime(described.ResolvedTime)))
 		}

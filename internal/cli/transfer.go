@@ -104,7 +104,8 @@ func (f *transferFlags) connectStorage(ctx context.Context, selection *clientFla
 	})
 	if err != nil {
 		connection.pool.Close()
-		return nil, nil, classifyTransferError(err, "Nothing was changed. 'kvgate status' shows what shard 0, which has the cluster state, waits for.")
+		return nil, nil, classifyTransferError(err,
+			"Nothing was changed. 'kvgate status' shows what shard 0, which has the cluster state, waits for.")
 	}
 	return cluster, connection.pool, nil
 }

@@ -83,7 +83,8 @@ func (b *Batch) applySharedCommit(target partition, operation *wire.Operation) (
 func (b *Batch) isNewRequest(target partition, operation *wire.Operation) (bool, error) {
 	id := parseRequestID(operation.RequestId, b.state)
 	if checkOwnership(b.state, target.hash) != nil || checkNamespace(b.state, target.namespaceID) != nil ||
-		b.checkRequestTime(id) != nil || b.checkOpaqueID(id, target, operation) != nil || b.checkWritable(target.namespaceID, operation) != nil {
+		b.checkRequestTime(id) != nil || b.checkOpaqueID(id, target, operation) != nil ||
+		b.checkWritable(target.namespaceID, operation) != nil {
 		return false, nil
 	}
 	result, err := b.view.lookUpOutcome(target, readStep{call: &ReadCall{Shard: b.shard, Operation: operation}, state: b.state, batch: b})

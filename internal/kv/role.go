@@ -22,7 +22,8 @@ func (b *Batch) checkWritable(namespaceID uint32, operation *wire.Operation) *wi
 		role.Mode == wire.RoleDraining && (operation.Type == wire.OpResolve || FindOwnIntent(b.state, namespaceID, operation) != nil):
 		return nil
 	case role.Mode == wire.RoleStandby:
-		return wire.NewFailure(wire.CodeReadOnly, "the namespace is a standby in this cluster; write to cluster_id=%016x", role.PeerClusterId)
+		return wire.NewFailure(wire.CodeReadOnly, "the namespace is a standby in this cluster; write to cluster_id=%016x",
+			role.PeerClusterId)
 	default:
 		return wire.NewFailure(wire.CodeReadOnly, "the namespace is being switched over to cluster_id=%016x", role.PeerClusterId)
 	}

@@ -29,7 +29,8 @@ func (b *Batch) applyStandbyStep(step *wire.StandbyStep, hashRange *wire.HashRan
 }
 
 func encodeChunkKey(hashRange *wire.HashRange, stagingID uint64, index uint32) []byte {
-	return partition{hash: hashRange.First, namespaceID: stagingNamespaceID, key: fmt.Appendf(nil, "%x/%x", stagingID, index)}.encodeRowKey(nil)
+	key := fmt.Appendf(nil, "%x/%x", stagingID, index)
+	return partition{hash: hashRange.First, namespaceID: stagingNamespaceID, key: key}.encodeRowKey(nil)
 }
 
 // takeChunks returns the step's encoded changes, and deletes their staged chunks. isComplete is false if one of those is absent.
@@ -60,7 +61,8 @@ func (b *Batch) applyStandbyChanges(namespaceID uint32, step *wire.StandbyChange
 	current := wire.ClipStandbyPositions(role.GetPositions(), hashRange)
 	if !isComplete || role.GetMode() != wire.RoleStandby || role.Epoch != step.Epoch || !slices.EqualFunc(
 		wire.ConvertToChangePositions(current), wire.ConvertToChangePositions(step.FromPositions), (*wire.ChangePosition).EqualVT) {
-		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d is no standby at the positions of the step", b.state.Shard.ShardId), nil
+		return wire.NewFailure(wire.CodeConditionFailed, "shard_id=%d is no standby at the positions of the step",
+			b.state.Shard.ShardId), nil
 	}
 	log := &wire.ChangeLog{}
 	if log.UnmarshalVTUnsafe(encoded) != nil || !wire.TilesRange(step.ToPositions, hashRange) ||

@@ -65,7 +65,8 @@ func TestStandbySwitchoverAndForcedPromotion(t *testing.T) {
 	standby.runCommand("", "put", "lost", "", "value")
 	cursorPath := filepath.Join(t.TempDir(), "lost.cursor")
 	source.requireOutput("Later ones may be lost", "", "promote", "default", "--accept-data-loss", "--cursor-file", cursorPath)
-	if lost := standby.runCommand("", "changes", "--cursor-file", cursorPath); strings.Count(lost, "\n") != 1 || !strings.Contains(lost, `"lost"`) {
+	lost := standby.runCommand("", "changes", "--cursor-file", cursorPath)
+	if strings.Count(lost, "\n") != 1 || !strings.Contains(lost, `"lost"`) {
 		t.Errorf("the lost changes are %q, expected the last put", lost)
 	}
 	standby.startCommand("", "replicate", "default", from).requireExit(4, "--accept-data-loss")

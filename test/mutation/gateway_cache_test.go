@@ -79,7 +79,7 @@ var directedCacheMutations = []directedMutation{
 		"internal/storage/gateway_cache.go", "!fills.Update.Reaches(fills.confirmedAt)", "false",
 	}}},
 	{"restore_without_mark", simulationPath, "TestRestoreAndDropEndCachedReads", []substitution{{
-		cacheGrantsPath, "return blocksGrantedNamespace(grants, operation)", "return false",
+		cacheGrantsPath, "return changesGrantedPartition(grants, operation)", "return false",
 	}}},
 	{"prepare_without_mark", simulationPath, "TestCachedReadDoesNotBypassWriteIntent", []substitution{{
 		cacheGrantsPath, "return intent.IsWrite()", "return false",

@@ -21,7 +21,7 @@ var (
 			"internal/kv/role.go", "case role.GetMode() == wire.RolePrimary,", "case role.GetMode() <= wire.RoleFrozen,",
 		}}},
 		{"switchover_without_the_last_changes", standbyPromises, []substitution{{
-			"internal/wire/standby.go", "return len(overlapping) > 0 && position.Version <", "return len(overlapping) < 0 && position.Version <",
+			"internal/wire/standby.go", "return len(overlapping) > 0 &&", "return len(overlapping) < 0 &&",
 		}}},
 		{"resolved_time_ahead_of_the_changes", standbyPromises, []substitution{{
 			"internal/backup/change_copier.go", "min(page.TimeMs, startedAtMs)", "startedAtMs + 2000",

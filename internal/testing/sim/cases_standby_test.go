@@ -64,7 +64,8 @@ func (s *standbyScenario) runRedis(kv *client.Client, operationType wire.Operati
 func (s *standbyScenario) requireSameReplies(commands ...string) {
 	s.t.Helper()
 	for _, command := range commands {
-		if actual, expected := s.runRedis(s.standbyKV, wire.OpRedisRead, command), s.runRedis(s.kv, wire.OpRedisRead, command); actual != expected {
+		actual, expected := s.runRedis(s.standbyKV, wire.OpRedisRead, command), s.runRedis(s.kv, wire.OpRedisRead, command)
+		if actual != expected {
 			s.t.Errorf("command=%q has reply=%.100q in the standby, expected %.100q", command, actual, expected)
 		}
 	}

@@ -40,5 +40,7 @@ func DrawMixedWrite(random *rand.Rand, shortTTL time.Duration) *wire.Operation {
 func BuildRedisOperation(operationType wire.OperationType, text string) *wire.Operation {
 	command := bytes.Fields([]byte(text))
 	header := rediscmd.AppendProgramHeader(nil, rediscmd.FindCommand(command[0]).GetFlags(command))
-	return &wire.Operation{Type: operationType, PartitionKey: rediscmd.GetPartitionKey(command[1]), Value: rediscmd.AppendCommand(header, command)}
+	return &wire.Operation{
+		Type: operationType, PartitionKey: rediscmd.GetPartitionKey(command[1]), Value: rediscmd.AppendCommand(header, command),
+	}
 }

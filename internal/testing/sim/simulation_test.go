@@ -239,7 +239,7 @@ func TestSimulationWithStandby(t *testing.T) {
 		t.Skip("the directed tests of the standby run with the race detector")
 	}
 	t.Parallel()
-	counts := RunVariantOfSeed(t, 1, Variant{HasShardKey: true, HasCache: true, HasStandby: true}, t.TempDir()).Counts
+	counts := RunVariantOfSeed(t, 8, Variant{HasShardKey: true, HasCache: true, HasStandby: true}, t.TempDir()).Counts
 	if counts["retried_requests"] == 0 || counts["lost_increments"] == 0 || counts["audited_reads"] == 0 {
 		t.Errorf("counts=%v, expected retried requests, lost increments and audited reads", counts)
 	}

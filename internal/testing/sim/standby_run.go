@@ -74,9 +74,12 @@ func (a *standbyAudit) startFaults(schedules [2]*schedule, counts map[string]int
 	var injectors []*injector
 	for index, cluster := range a.Clusters {
 		// Some faults start clients of their own, whose history is not checked here.
-		recorder := history.NewRecorder(history.Options{Seed: a.seed, KeyCount: 36, ThinkTime: 40 * time.Millisecond, LargeValueBytes: 8 << 10})
+		recorder := history.NewRecorder(history.Options{
+			Seed: a.seed, KeyCount: 36, ThinkTime: 40 * time.Millisecond, LargeValueBytes: 8 << 10,
+		})
 		faults := &injector{
-			Cluster: cluster, recorder: recorder, clientHosts: []string{"pair"}, heldResources: map[string]bool{}, injectedCounts: map[string]int{},
+			Cluster: cluster, recorder: recorder, clientHosts: []string{"pair"}, heldResources: map[string]bool{},
+			injectedCounts: map[string]int{},
 		}
 		injectors = append(injectors, faults)
 		group.Go(func() {
