@@ -1225,8 +1225,10 @@ type Namespace struct {
 	OpaqueIdRetentionHours uint32 `protobuf:"varint,360,opt,name=opaque_id_retention_hours,json=opaqueIdRetentionHours,proto3" json:"opaque_id_retention_hours,omitempty"`
 	// A write with an opaque request ID fails, unless that has a record already.
 	RejectsOpaqueIds bool `protobuf:"varint,361,opt,name=rejects_opaque_ids,json=rejectsOpaqueIds,proto3" json:"rejects_opaque_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A write that would leave its key without an expiry time gives it this TTL. 0 means none.
+	DefaultTtlMs  uint64 `protobuf:"varint,500,opt,name=default_ttl_ms,json=defaultTtlMs,proto3" json:"default_ttl_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
@@ -1299,6 +1301,13 @@ func (x *Namespace) GetRejectsOpaqueIds() bool {
 		return x.RejectsOpaqueIds
 	}
 	return false
+}
+
+func (x *Namespace) GetDefaultTtlMs() uint64 {
+	if x != nil {
+		return x.DefaultTtlMs
+	}
+	return 0
 }
 
 type Tenant struct {
@@ -4574,14 +4583,15 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\"T\n" +
 	"\x12RevokedCertificate\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\tR\x06serial\x12&\n" +
-	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"\xf7\x01\n" +
+	"\x0fexpires_unix_ms\x18\x02 \x01(\x03R\rexpiresUnixMs\"\x9e\x02\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x121\n" +
 	"\tshard_key\x18\xdc\x01 \x01(\v2\x13.kvgate.v1.ShardKeyR\bshardKey\x12(\n" +
 	"\x0fcached_prefixes\x18\xac\x02 \x03(\tR\x0ecachedPrefixes\x12:\n" +
 	"\x19opaque_id_retention_hours\x18\xe8\x02 \x01(\rR\x16opaqueIdRetentionHours\x12-\n" +
-	"\x12rejects_opaque_ids\x18\xe9\x02 \x01(\bR\x10rejectsOpaqueIds\"\x99\x01\n" +
+	"\x12rejects_opaque_ids\x18\xe9\x02 \x01(\bR\x10rejectsOpaqueIds\x12%\n" +
+	"\x0edefault_ttl_ms\x18\xf4\x03 \x01(\x04R\fdefaultTtlMs\"\x99\x01\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12/\n" +

@@ -420,6 +420,7 @@ func (m *Namespace) CloneVT() *Namespace {
 	r.ShardKey = m.ShardKey.CloneVT()
 	r.OpaqueIdRetentionHours = m.OpaqueIdRetentionHours
 	r.RejectsOpaqueIds = m.RejectsOpaqueIds
+	r.DefaultTtlMs = m.DefaultTtlMs
 	if rhs := m.CachedPrefixes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2167,6 +2168,9 @@ func (this *Namespace) EqualVT(that *Namespace) bool {
 		return false
 	}
 	if this.RejectsOpaqueIds != that.RejectsOpaqueIds {
+		return false
+	}
+	if this.DefaultTtlMs != that.DefaultTtlMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5031,6 +5035,13 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DefaultTtlMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DefaultTtlMs))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.RejectsOpaqueIds {
 		i--
@@ -8440,6 +8451,9 @@ func (m *Namespace) SizeVT() (n int) {
 	}
 	if m.RejectsOpaqueIds {
 		n += 3
+	}
+	if m.DefaultTtlMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DefaultTtlMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12095,6 +12109,25 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RejectsOpaqueIds = bool(v != 0)
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultTtlMs", wireType)
+			}
+			m.DefaultTtlMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DefaultTtlMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21318,6 +21351,25 @@ func (m *Namespace) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RejectsOpaqueIds = bool(v != 0)
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefaultTtlMs", wireType)
+			}
+			m.DefaultTtlMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DefaultTtlMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
