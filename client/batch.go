@@ -198,6 +198,12 @@ func (b *AtomicBatch) SetTTL(sortKey string, ttl time.Duration, options ...Write
 	return b.list.record(setTTLChange(b.list.add(), Key{Sort: sortKey}, ttl, options))
 }
 
+// Check makes the batch depend on a key that it does not write. condition is IfVersion, IfAbsent or IfPresent, and sees the
+// earlier writes of the batch. The result has the key's version, or 0 if it is absent.
+func (b *AtomicBatch) Check(sortKey string, condition WriteOption) int {
+	return b.list.record(setWrite(b.list.add(), wire.OpCheck, Key{Sort: sortKey}, []WriteOption{condition}))
+}
+
 // Atomic applies batch to partition, all or none, and returns one result per write. If one write's
 // condition fails, the error matches ErrConditionFailed, and Error.FailedIndex names that write.
 // The only valid option is WithRequestID.

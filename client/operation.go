@@ -33,6 +33,7 @@ type WriteOption struct {
 	kind      writeOptionKind
 	ttl       time.Duration
 	version   uint64
+	minimum   int64
 	requestID string
 }
 
@@ -46,6 +47,7 @@ const (
 	optionIfPresent
 	optionRequestID
 	optionPurge
+	optionMinimum
 )
 
 // WithTTL makes the key of a put, an append or an increment expire after ttl, rounded up to a millisecond.
@@ -67,6 +69,12 @@ func IfAbsent() WriteOption { return WriteOption{kind: optionIfAbsent} }
 
 // IfPresent applies the write only if the key exists.
 func IfPresent() WriteOption { return WriteOption{kind: optionIfPresent} }
+
+// WithMinimum applies an increment only if the new value is at least minimum, such as 0 for a balance. Otherwise
+// the error matches ErrConditionFailed.
+func WithMinimum(minimum int64) WriteOption {
+	return WriteOption{kind: optionMinimum, minimum: minimum}
+}
 
 // WithPurge makes DeletePartition an erasure: it also removes the values, such as those of increments, from the results
 // that the cluster keeps for the partition's earlier writes. A retry of such a write gets ErrResultExpired, and does not apply again.
@@ -161,6 +169,8 @@ func (o WriteOption) applyTo(operation *wire.Operation) *wire.Result {
 		ensureOptions(operation).IfAbsent = true
 	case optionIfPresent:
 		ensureOptions(operation).IfPresent = true
+	case optionMinimum:
+		ensureOptions(operation).Minimum = new(o.minimum)
 	case optionPurge:
 		ensureOptions(operation).Purge = true
 	case optionRequestID:

@@ -76,6 +76,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [The change feed](change-feed.md)
 - [Continuous backup](continuous-backup.md)
 - [Appends with sort keys that the shard assigns](append.md)
+- [Checks, minimums, default TTLs and partition listings](common-writes.md)
 - [The expiry of a Redis hash](hash-expiry.md)
 - [The packages of a storage node](storage-packages.md)
 - [Entry versions](entry-versions.md)

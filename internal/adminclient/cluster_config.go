@@ -28,7 +28,7 @@ func FetchClusterConfig(ctx context.Context, pool *transport.Pool, addresses []s
 // ApplyConfig commits config if the current revision is expectedRevision, or that is 0, and returns
 // the resulting revision. A rejection is a *RequestError. Unless clusterID is 0, the nodes of other clusters refuse it.
 func ApplyConfig(ctx context.Context, pool *transport.Pool, addresses []string, clusterID uint64, config *wire.ClusterConfig, expectedRevision uint64) (uint64, error) {
-	if err := checkShardKeySupport(ctx, pool, addresses, clusterID, config); err != nil {
+	if err := checkSettingSupport(ctx, pool, addresses, clusterID, config); err != nil {
 		return 0, err
 	}
 	state, err := Administer(ctx, pool, addresses, &wire.ClusterAdminRequest{

@@ -33,7 +33,7 @@ func determinesRow(write *wire.Operation) bool {
 	options := write.Options
 	return (write.Type == wire.OpPut || write.Type == wire.OpDelete || write.Type == wire.OpIncrement) &&
 		len(write.RequestId) == 0 && options.GetExpiresAtMs() == 0 &&
-		options.GetIfVersion() == 0 && !options.GetIfAbsent() && !options.GetIfPresent() &&
+		!options.HasCondition() && !options.HasMinimum() &&
 		wire.ValidateOperation(write) == nil
 }
 

@@ -79,7 +79,7 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 	}
 	addGroup("Servers:", newDevCommand(), newStorageCommand(), newGatewayCommand(), newSidecarCommand())
 	addGroup("Data:", newGetCommand(), newPutCommand(), newAppendCommand(), newDeleteCommand(), newScanCommand(),
-		newIncrementCommand(), newSetTTLCommand(), newLookupCommand())
+		newPartitionsCommand(), newIncrementCommand(), newSetTTLCommand(), newLookupCommand())
 	addGroup("Administration:", newInitCommand(), newStatusCommand(), newProbeCommand(), newDashboardCommand(), newNodeCommand(),
 		newShardCommand(), newCredentialsCommand(), newTokenCommand(), newConfigCommand(), newNamespaceCommand())
 	addGroup("Backup and bulk transfer:", newBackupCommand(), newRestoreCommand(), newImportCommand(), newImportRedisCommand(),

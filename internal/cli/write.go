@@ -249,17 +249,21 @@ A retry of an earlier write still does not apply again.`,
 
 func newIncrementCommand() *cobra.Command {
 	var flags writeFlags
+	var minimum int64
 	command := &cobra.Command{
 		Use:   "increment PARTITION_KEY SORT_KEY [DELTA]",
 		Short: "Add to an integer",
 		Long:  "Add DELTA (default 1) to a decimal integer and print the new value. An absent key counts as 0.",
 		Example: `  kvgate increment user:42 logins
-  kvgate increment user:42 credits --request-id "$order_uuid_v7" -- -25`,
+  kvgate increment user:42 credits --minimum 0 --request-id "$order_uuid_v7" -- -25`,
 		Args: expectArguments(2, 3),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options, err := flags.buildOptions(command)
 			if err != nil {
 				return err
+			}
+			if command.Flags().Changed("minimum") {
+				options = append(options, client.WithMinimum(minimum))
 			}
 			delta := int64(1)
 			if len(arguments) == 3 {
@@ -279,5 +283,6 @@ func newIncrementCommand() *cobra.Command {
 	}
 	flags.registerWrite(command, true)
 	command.Flags().DurationVar(&flags.initialTTL, "initial-ttl", 0, "like --ttl, but only if the increment creates the key")
+	command.Flags().Int64Var(&minimum, "minimum", 0, "apply only if the new value is at least this (default no bound)")
 	return command
 }

@@ -60,6 +60,7 @@ func describeEntries(config *wire.ClusterConfig) map[string]string {
 			describeSetting("shard_key", shardKey),
 			describeSetting("cached_prefixes", cachedPrefixes),
 			describeSetting("opaque_request_ids", namespace.FormatOpaqueIDPolicy()),
+			describeSetting("default_ttl", namespace.FormatDefaultTTL()),
 		), " {}")
 	}
 	for _, tenant := range config.Tenants {

@@ -99,6 +99,11 @@ func (d *document) buildConfig() (config *wire.ClusterConfig, err error) {
 		if policyErr := built.SetOpaqueIDPolicy(cmp.Or(entry.OpaqueRequestIDs, wire.OpaqueIDsPermanent)); policyErr != nil && err == nil {
 			err = &topology.ConfigError{Path: []string{"namespaces", strconv.Itoa(index), "opaque_request_ids"}, Message: policyErr.Error()}
 		}
+		if entry.DefaultTTL != nil && err == nil {
+			if ttlErr := built.SetDefaultTTL(*entry.DefaultTTL); ttlErr != nil {
+				err = &topology.ConfigError{Path: []string{"namespaces", strconv.Itoa(index), "default_ttl"}, Message: ttlErr.Error()}
+			}
+		}
 		config.Namespaces = append(config.Namespaces, built)
 	}
 	for _, name := range slices.Sorted(maps.Keys(d.Tenants)) {

@@ -11,6 +11,8 @@ type namespaceSettings struct {
 	CachedPrefixes []string  `yaml:"cached_prefixes,omitempty,flow"`
 	// OpaqueRequestIDs is empty for the default.
 	OpaqueRequestIDs string `yaml:"opaque_request_ids,omitempty"`
+	// DefaultTTL is nil for none.
+	DefaultTTL *string `yaml:"default_ttl,omitempty"`
 }
 
 type shardKey struct {
@@ -28,7 +30,7 @@ func (n *namespace) UnmarshalYAML(decode func(any) error) error {
 
 // MarshalYAML returns only the name of a namespace without settings.
 func (n namespace) MarshalYAML() (any, error) {
-	if n.ShardKey == nil && len(n.CachedPrefixes) == 0 && n.OpaqueRequestIDs == "" {
+	if n.ShardKey == nil && len(n.CachedPrefixes) == 0 && n.OpaqueRequestIDs == "" && n.DefaultTTL == nil {
 		return n.Name, nil
 	}
 	return namespaceSettings(n), nil
@@ -46,6 +48,9 @@ func formatNamespace(source *wire.Namespace) namespace {
 	formatted := namespace{Name: source.Name, CachedPrefixes: source.CachedPrefixes, OpaqueRequestIDs: source.FormatOpaqueIDPolicy()}
 	if source.ShardKey != nil {
 		formatted.ShardKey = &shardKey{Separator: source.ShardKey.Separator, Field: source.ShardKey.Field}
+	}
+	if source.DefaultTtlMs != 0 {
+		formatted.DefaultTTL = new(source.FormatDefaultTTL())
 	}
 	return formatted
 }

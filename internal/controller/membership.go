@@ -138,7 +138,7 @@ func (s *Service) applyAction(ctx context.Context, state *wire.ClusterState, req
 	case *wire.ClusterAdminRequest_UndrainNode:
 		return placement.SetNodeState(s.collectView(ctx, state), action.UndrainNode, wire.NodeState_NODE_STATE_ACTIVE)
 	case *wire.ClusterAdminRequest_ApplyConfig:
-		if err := s.checkNewShardKeys(ctx, state, action.ApplyConfig); err != nil {
+		if err := s.checkNewSettings(ctx, state, action.ApplyConfig); err != nil {
 			return err
 		}
 		return reviseConfig(state, action.ApplyConfig, request.ExpectedRevision)

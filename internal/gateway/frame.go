@@ -86,6 +86,7 @@ func (e *execution) newStorageRequest(now time.Time, clusterID uint64) *wire.Req
 		CredentialId:  e.request.CredentialId,
 		NamespaceId:   e.namespace.Id,
 		ShardKey:      e.request.ShardKey,
+		DefaultTtlMs:  e.namespace.DefaultTtlMs,
 		CachePosition: e.getCachePosition(),
 		Tenant:        e.request.Tenant,
 		TraceParent:   e.span.TraceParent(),

@@ -108,7 +108,7 @@ func (w *jsonWriter) writeResult(operation *wire.Operation, result *wire.Result)
 	case wire.OpGet, wire.OpIncrement:
 		w.writeBase64(`,"value":`, result.Value)
 		w.writeVersion(result.Version)
-	case wire.OpPut, wire.OpSetTTL:
+	case wire.OpPut, wire.OpSetTTL, wire.OpCheck:
 		w.writeVersion(result.Version)
 	case wire.OpAppend:
 		w.writeSortKey(",", result.Value)

@@ -217,8 +217,8 @@ func (d *batchDecoder) readField(operation *decodedOperation, name string, isNes
 	switch {
 	case field == 0 || isBase64 && field&binaryFields == 0:
 		d.fail(newInvalidArgument("field %.100q is unknown", name))
-	case d.tokens.PeekKind() == 'n' && field != fieldIfVersion:
-		// Null counts as absent, except where that would turn a compare-and-set into an overwrite.
+	case d.tokens.PeekKind() == 'n' && field != fieldIfVersion && field != fieldMinimum:
+		// Null counts as absent, except where that would make a conditional write unconditional.
 		d.readToken()
 	case operation.present&field != 0:
 		d.fail(newInvalidArgument("%s and %s_base64 are both set", baseName, baseName))
@@ -236,7 +236,7 @@ func (d *batchDecoder) readFieldValue(operation *decodedOperation, field fieldSe
 	case fieldOp:
 		text := d.readString(name)
 		if operation.Type, ok = operationTypesByName[string(text)]; !ok {
-			return newInvalidArgument("op=%.100q, expected get, put, append, delete, increment, set_ttl, scan, delete_range or atomic", text)
+			return newInvalidArgument("op=%.100q, expected get, put, append, delete, increment, set_ttl, scan, delete_range, check or atomic", text)
 		}
 	case fieldPartitionKey:
 		operation.PartitionKey = d.readPayload(name, isBase64)
@@ -265,6 +265,8 @@ func (d *batchDecoder) readFieldValue(operation *decodedOperation, field fieldSe
 		ensureOptions(operation.Operation).IfPresent = d.readBoolean(name)
 	case fieldDelta:
 		ensureOptions(operation.Operation).Delta, problem = parseDelta(name, d.readInteger(name))
+	case fieldMinimum:
+		problem = setMinimum(operation.Operation, d.readInteger(name))
 	case fieldLimit:
 		ensureOptions(operation.Operation).Limit, problem = parseLimit(d.readInteger(name))
 	case fieldReverse:

@@ -30,6 +30,7 @@ const (
 	fieldStart
 	fieldEnd
 	fieldPurge
+	fieldMinimum
 
 	// binaryFields also have a form with the suffix _base64.
 	binaryFields    = fieldPartitionKey | fieldSortKey | fieldPrefix | fieldRequestID | fieldStart | fieldEnd
@@ -42,7 +43,7 @@ const (
 var fieldNames = [...]string{
 	"op", "partition_key", "sort_key", "prefix", "request_id", "value", "ttl", "if_version",
 	"if_absent", "if_present", "delta", "limit", "reverse", "cursor", "all", "operations", "initial_ttl", "start", "end",
-	"purge",
+	"purge", "minimum",
 }
 
 // getFirstName returns the name of the first field of a set that is not empty.
@@ -61,8 +62,9 @@ var operationSchemas = map[wire.OperationType]operationSchema{
 	wire.OpPut:         {"put", fieldSortKey | fieldValue, fieldRequestID | fieldTTL | conditionFields},
 	wire.OpAppend:      {"append", fieldPrefix | fieldValue, fieldRequestID | fieldTTL},
 	wire.OpDelete:      {"delete", fieldSortKey, fieldRequestID | conditionFields},
-	wire.OpIncrement:   {"increment", fieldSortKey | fieldDelta, fieldRequestID | fieldTTL | fieldInitialTTL | conditionFields},
+	wire.OpIncrement:   {"increment", fieldSortKey | fieldDelta, fieldRequestID | fieldTTL | fieldInitialTTL | fieldMinimum | conditionFields},
 	wire.OpSetTTL:      {"set_ttl", fieldSortKey | fieldTTL, fieldRequestID | conditionFields},
+	wire.OpCheck:       {"check", fieldSortKey, conditionFields},
 	wire.OpScan:        {"scan", 0, fieldRequestID | fieldPrefix | fieldStart | fieldEnd | fieldLimit | fieldReverse | fieldCursor},
 	wire.OpDeleteRange: {"delete_range", 0, fieldRequestID | fieldPrefix | fieldAll | fieldPurge},
 	wire.OpAtomicBatch: {"atomic", fieldOperations, fieldRequestID},

@@ -88,6 +88,11 @@ func (e *exchange) serveIncrement() *problem {
 	if ensureOptions(&e.operation).Delta, problem = parseDelta("increment", text); problem != nil {
 		return problem
 	}
+	if text, ok := e.query.lookUp(parameterMinimum); ok {
+		if problem := setMinimum(&e.operation, text); problem != nil {
+			return problem
+		}
+	}
 	if problem := e.prepareWrite(wire.OpIncrement); problem != nil {
 		return problem
 	}

@@ -115,6 +115,7 @@ paths:
       description: An absent key counts as 0. Without `ttl` it keeps the key's expiry.
       parameters:
         - $ref: "#/components/parameters/increment"
+        - $ref: "#/components/parameters/minimum"
         - $ref: "#/components/parameters/initialTtl"
         - $ref: "#/components/parameters/ttl"
         - $ref: "#/components/parameters/idempotencyKey"
@@ -299,6 +300,44 @@ paths:
         "429": {$ref: "#/components/responses/TooManyRequests"}
         "503": {$ref: "#/components/responses/ServiceUnavailable"}
         "504": {$ref: "#/components/responses/GatewayTimeout"}
+  /v1/kv/{namespace}:
+    parameters:
+      - $ref: "#/components/parameters/namespace"
+      - $ref: "#/components/parameters/timeout"
+      - $ref: "#/components/parameters/tenant"
+      - $ref: "#/components/parameters/priority"
+      - $ref: "#/components/parameters/actionId"
+      - $ref: "#/components/parameters/action"
+      - $ref: "#/components/parameters/actionInProgress"
+      - $ref: "#/components/parameters/traceparent"
+      - $ref: "#/components/parameters/partitionPrefix"
+      - $ref: "#/components/parameters/partitionLimit"
+      - $ref: "#/components/parameters/cursor"
+      - $ref: "#/components/parameters/worker"
+    get:
+      operationId: listPartitions
+      summary: Read a page of the partitions that have a live key
+      responses:
+        "200":
+          description: A page in no useful order, which can be short or empty although more partitions follow.
+          headers: {Kvgate-Action: {$ref: "#/components/headers/Action"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/PartitionPage"}}}
+        "400": {$ref: "#/components/responses/BadRequest"}
+        "401": {$ref: "#/components/responses/Unauthorized"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "413": {$ref: "#/components/responses/ContentTooLarge"}
+        "429": {$ref: "#/components/responses/TooManyRequests"}
+        "503": {$ref: "#/components/responses/ServiceUnavailable"}
+        "504": {$ref: "#/components/responses/GatewayTimeout"}
+    head:
+      operationId: checkPartitions
+      summary: List partitions without a response body
+      responses:
+        "200":
+          description: The listing succeeds.
+          headers: {Kvgate-Action: {$ref: "#/components/headers/Action"}}
+        default: {description: The status that GET would return.}
   /v1/batch:
     parameters:
       - $ref: "#/components/parameters/timeout"
@@ -499,6 +538,21 @@ components:
       required: true
       description: The amount to add.
       schema: {type: integer, format: int64}
+    minimum:
+      name: minimum
+      in: query
+      description: If the new value would be below it, nothing changes and the status is 412.
+      schema: {type: integer, format: int64}
+    partitionPrefix:
+      name: prefix
+      in: query
+      description: Only partition keys that start with it.
+      schema: {type: string}
+    partitionLimit:
+      name: limit
+      in: query
+      description: The most partitions in the page. More than 10,000 counts as 10,000.
+      schema: {type: integer, minimum: 1, default: 1000}
     prefix:
       name: prefix
       in: query
@@ -876,6 +930,20 @@ components:
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/Item"}}
         next_cursor: {type: string, description: Absent on the last page.}
+    PartitionPage:
+      type: object
+      required: [partitions]
+      additionalProperties: false
+      properties:
+        partitions:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              partition_key: {type: string}
+              partition_key_base64: {$ref: "#/components/schemas/Bytes"}
+        next_cursor: {type: string, description: Absent on the last page.}
     Batch:
       type: object
       required: [namespace, operations]
@@ -885,8 +953,8 @@ components:
         operations: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Operation"}}
     Operation:
       description: |
-        Every operation needs `partition_key`, except inside `atomic`, which takes puts, appends, deletes, increments, TTL changes
-        and range deletes without `partition_key` or `request_id`. A field and its `_base64` form exclude each other.
+        Every operation needs `partition_key`, except inside `atomic`, which takes puts, appends, deletes, increments, TTL changes,
+        checks and range deletes without `partition_key` or `request_id`. A field and its `_base64` form exclude each other.
 
         | `op` | Required | Optional |
         | --- | --- | --- |
@@ -894,16 +962,17 @@ components:
         | `put` | `sort_key`, `value` | `ttl`, `if_version`, `if_absent`, `if_present`, `request_id` |
         | `append` | `prefix`, `value` | `ttl`, `request_id` |
         | `delete` | `sort_key` | `if_version`, `if_absent`, `if_present`, `request_id` |
-        | `increment` | `sort_key`, `delta` | `ttl` or `initial_ttl`, `if_version`, `if_absent`, `if_present`, `request_id` |
+        | `increment` | `sort_key`, `delta` | `minimum`, `ttl` or `initial_ttl`, `if_version`, `if_absent`, `if_present`, `request_id` |
         | `set_ttl` | `sort_key`, `ttl` | `if_version`, `request_id` |
         | `scan` | | `prefix`, `start`, `end`, `limit`, `reverse`, `cursor` |
         | `delete_range` | `prefix` or `all` | `request_id` |
+        | `check`, only inside `atomic` | `sort_key`, and `if_version`, `if_absent` or `if_present` | |
         | `atomic` | `operations` | `request_id` |
       type: object
       required: [op]
       additionalProperties: false
       properties:
-        op: {type: string, enum: [get, put, append, delete, increment, set_ttl, scan, delete_range, atomic]}
+        op: {type: string, enum: [get, put, append, delete, increment, set_ttl, scan, delete_range, check, atomic]}
         partition_key: {type: string, minLength: 1}
         partition_key_base64: {$ref: "#/components/schemas/Bytes"}
         sort_key: {type: string}
@@ -923,6 +992,7 @@ components:
         if_absent: {type: boolean}
         if_present: {type: boolean}
         delta: {$ref: "#/components/schemas/Integer"}
+        minimum: {$ref: "#/components/schemas/Integer"}
         limit: {$ref: "#/components/schemas/Integer"}
         reverse: {type: boolean}
         cursor: {type: string}

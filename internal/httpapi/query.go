@@ -29,15 +29,16 @@ const (
 	parameterPurge
 	parameterWait
 	parameterWorker
+	parameterMinimum
 	parameterCount
 )
 
 var parameterNames = [parameterCount]string{
 	"timeout", "ttl", "increment", "limit", "prefix", "reverse", "cursor", "all", "partition_key", "initial_ttl", "start", "end",
-	"purge", "wait", "worker",
+	"purge", "wait", "worker", "minimum",
 }
 
-type parameterSet uint16
+type parameterSet uint32
 
 func newParameterSet(parameters ...parameter) (set parameterSet) {
 	for _, parameter := range parameters {
@@ -128,6 +129,12 @@ func parseDelta(name, text string) (int64, *problem) {
 		return 0, newInvalidArgument("%s=%.100q, expected a signed 64-bit decimal integer", name, text)
 	}
 	return delta, nil
+}
+
+func setMinimum(increment *wire.Operation, text string) *problem {
+	minimum, problem := parseDelta("minimum", text)
+	ensureOptions(increment).Minimum = &minimum
+	return problem
 }
 
 func parseLimit(text string) (uint32, *problem) {

@@ -100,7 +100,7 @@ func TestInvalidRequestsAreNotExecuted(t *testing.T) {
 	} {
 		f.requireRejection(f.sendRequest(test[0], "", splitHeaders(test[1])...), 400, "invalid_argument", test[2])
 	}
-	f.requireRejection(f.sendRequest("GET /v1/kv/n", ""), 404, "not_found", "path=")
+	f.requireRejection(f.sendRequest("GET /v1/kv", ""), 404, "not_found", "path=")
 	actual := f.sendRequest("PUT /v1/kv/n/p", "")
 	f.requireRejection(actual, 405, "method_not_allowed", "PUT")
 	if allow := actual.header.Get("Allow"); allow != "GET, HEAD, POST, DELETE" {

@@ -25,9 +25,13 @@ type resource struct {
 
 var (
 	keyResource = resource{
-		get:    &endpoint{serve: (*exchange).serveGet, acceptsRequestID: true, acceptsConditions: true},
-		put:    &endpoint{serve: (*exchange).servePut, parameters: newParameterSet(parameterTTL), acceptsRequestID: true, acceptsConditions: true},
-		post:   &endpoint{serve: (*exchange).serveIncrement, parameters: newParameterSet(parameterIncrement, parameterTTL, parameterInitialTTL), acceptsRequestID: true, acceptsConditions: true},
+		get: &endpoint{serve: (*exchange).serveGet, acceptsRequestID: true, acceptsConditions: true},
+		put: &endpoint{serve: (*exchange).servePut, parameters: newParameterSet(parameterTTL), acceptsRequestID: true, acceptsConditions: true},
+		post: &endpoint{
+			serve:            (*exchange).serveIncrement,
+			parameters:       newParameterSet(parameterIncrement, parameterTTL, parameterInitialTTL, parameterMinimum),
+			acceptsRequestID: true, acceptsConditions: true,
+		},
 		patch:  &endpoint{serve: (*exchange).serveSetTTL, parameters: newParameterSet(parameterTTL), acceptsRequestID: true, acceptsConditions: true},
 		delete: &endpoint{serve: (*exchange).serveDelete, acceptsRequestID: true, acceptsConditions: true},
 		allow:  "GET, HEAD, PUT, POST, PATCH, DELETE",
@@ -137,6 +141,7 @@ func (e *exchange) parsePath(path string) (*resource, *problem) {
 			}
 			return &partitionResource, e.setNamespace(unescapeSegment(namespace))
 		}
+		return &namespaceResource, e.setNamespace(unescapeSegment(rest))
 	} else if rest, ok := strings.CutPrefix(path, "/v1/requests/"); ok {
 		namespace, rest, hasRequestID := strings.Cut(rest, "/")
 		requestID, action, hasAction := strings.Cut(rest, "/")
@@ -157,7 +162,7 @@ func (e *exchange) parsePath(path string) (*resource, *problem) {
 		return &descriptionResource, nil
 	}
 	return nil, newProblem(http.StatusNotFound, wire.CodeNotFound.Name(), "path=%.100q is not an endpoint, expected one of "+
-		"/v1/kv/{namespace}/{partition_key}/{sort_key}, /v1/kv/{namespace}/{partition_key}, /v1/batch, "+
+		"/v1/kv/{namespace}/{partition_key}/{sort_key}, /v1/kv/{namespace}/{partition_key}, /v1/kv/{namespace}, /v1/batch, "+
 		"/v1/requests/{namespace}/{request_id}, /v1/requests/{namespace}/{request_id}/resolve, /v1/changes/{namespace}, %s", path,
 		descriptionPath)
 }

@@ -95,10 +95,14 @@ func (w *jsonWriter) writePageFields(scan *wire.Operation, pages ...*wire.Result
 // writeSortKey writes separator, and then a field that holds any sortKey without loss.
 func (w *jsonWriter) writeSortKey(separator string, sortKey []byte) {
 	w.writeText(separator)
-	if utf8.Valid(sortKey) {
-		w.buffer = appendString(w.buffer, `"sort_key":`, sortKey)
+	w.writeKey(`"sort_key":`, `"sort_key_base64":`, sortKey)
+}
+
+func (w *jsonWriter) writeKey(textField, base64Field string, key []byte) {
+	if utf8.Valid(key) {
+		w.buffer = appendString(w.buffer, textField, key)
 	} else {
-		w.writeBase64(`"sort_key_base64":`, sortKey)
+		w.writeBase64(base64Field, key)
 	}
 }
 

@@ -73,6 +73,8 @@ type applyState struct {
 	progress     entryProgress
 	// opaqueIDs is from the current request.
 	opaqueIDs opaqueIDOptions
+	// defaultTTLMs is from the current request.
+	defaultTTLMs uint64
 	// takenFragmentCount is the number of staged fragments that the end of the current entry deletes.
 	takenFragmentCount uint32
 	// resultBytes is the cost of the results that the caller holds. It is local to the leader.
@@ -179,6 +181,7 @@ func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [
 		current := newAppliedRequest(request, needResults)
 		current.isMarked = b.applyCacheChange(request.CacheChange)
 		b.opaqueIDs = opaqueIDOptions{request.OpaqueIdRetentionHours, request.RejectsOpaqueIds, request.UnrecordedIndex}
+		b.defaultTTLMs = request.DefaultTtlMs
 		for operationIndex, operation := range request.Operations {
 			// A part that was committed before a restart has applied the first operations.
 			if position++; position <= b.progress.OperationCount {

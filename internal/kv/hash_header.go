@@ -131,6 +131,7 @@ func (r *redisRows) SetHashExpiry(prefix []byte, expiresAtMs uint64) {
 		return
 	}
 	b, key := r.step.batch, r.target.encodeAuxiliaryKey(prefix, auxiliaryHashHeader)
+	r.noteExpiry(key, expiresAtMs)
 	b.state.HashHeaderNamespaces |= getNamespaceBit(r.target.namespaceID)
 	b.shard.hashHeaderNamespaces.Or(b.state.HashHeaderNamespaces)
 	value := b.getHashHeader(key).buildRenewedValue(b.state.LastVersion+1, b.state.TimeMs)

@@ -29,6 +29,11 @@ type keyListing struct {
 	namespaceID uint32
 	cursor      *shardSegments
 	auxiliary   *auxiliaryReader
+	// partitionQuery is nil in a listing of Redis keys.
+	partitionQuery *wire.PartitionQuery
+	// lastHash ends the whole listing, and hashRange the page.
+	lastHash  uint64
+	hashRange *wire.HashRange
 	// rows and lists keep their buffers between calls of listHash.
 	rows, lists keyRange
 
@@ -49,6 +54,14 @@ func (v *view) executeKeyListing(namespaceID uint32, step readStep, budget *resp
 		setResult(call.Result, wire.NewFailure(wire.CodeInvalidArgument, "position=%.32x is not from a listing of this namespace", suffix))
 		return nil
 	}
+	query := call.Operation.GetOptions().GetPartitionQuery()
+	if share := query.GetHashRange(); !share.Contains(call.Hash) {
+		setResult(call.Result, wire.NewFailure(wire.CodeInvalidArgument, "position=%x is outside the worker's share %v", call.Hash, share))
+		return nil
+	}
+	if query != nil {
+		call.Result.Value = []byte(wire.PartitionListingMark)
+	}
 	// Nothing interrupts a page, so a request gets one. A batch would delay the shard's writes, so it only commits the time.
 	if budget.hasListedKeys || step.batch != nil {
 		call.Result.Detail = &wire.ResultDetail{ResumeAfter: slices.Concat(call.Operation.PartitionKey, suffix)}
@@ -66,9 +79,13 @@ func (v *view) executeKeyListing(namespaceID uint32, step readStep, budget *resp
 }
 
 func newKeyListing(v *view, namespaceID uint32, step readStep) *keyListing {
+	query, shardRange := step.call.Operation.GetOptions().GetPartitionQuery(), step.state.Shard.HashRange
+	lastHash := query.GetHashRange().Last
+	hashRange := &wire.HashRange{First: shardRange.First, Last: min(shardRange.Last, lastHash)}
 	segments := &shardSegments{storedSegments: storedSegments{&v.cursor}}
-	segments.shardLower, segments.shardUpper = rowSegment.getBounds(step.state.Shard.HashRange)
+	segments.shardLower, segments.shardUpper = rowSegment.getBounds(hashRange)
 	return &keyListing{
+		partitionQuery: query, lastHash: lastHash, hashRange: hashRange,
 		step: step, namespaceID: namespaceID, cursor: segments, auxiliary: v.auxiliary, page: &wire.ResultDetail{},
 		limit:   int(min(cmp.Or(step.call.Operation.GetOptions().GetLimit(), wire.DefaultScanLimit), wire.MaxScanLimit)),
 		skipped: newSkipBudget(step.call.Hash),
@@ -81,7 +98,7 @@ func (l *keyListing) isPageFull() bool {
 
 // fillPage starts at firstHash, at the part of a row key that follows the namespace ID.
 func (l *keyListing) fillPage(firstHash uint64, start []byte) error {
-	hashRange := l.step.state.Shard.HashRange
+	hashRange := l.hashRange
 	lower := rowSegment.appendPosition(nil, firstHash)
 	_, upper := rowSegment.getBounds(hashRange)
 	if len(start) > 0 {
@@ -110,7 +127,7 @@ func (l *keyListing) fillPage(firstHash uint64, start []byte) error {
 			return nil
 		}
 		if position.state == cursorExhausted {
-			if hash != math.MaxUint64 {
+			if hash != l.lastHash {
 				l.pauseAtHash(hash + 1)
 			}
 			return nil
@@ -202,6 +219,9 @@ func (l *keyListing) listHash(hash uint64, start []byte) error {
 	for index, key := range keys {
 		if next != nil && bytes.Compare(key.start, next) >= 0 {
 			break
+		}
+		if l.partitionQuery != nil && index > 0 && bytes.Equal(key.start, keys[index-1].start) {
+			continue // The partition has both rows and lists.
 		}
 		if l.isPageFull() && !bytes.Equal(key.start, keys[index-1].start) {
 			next = key.start

@@ -15,7 +15,7 @@ import (
 // maxRangePauses bounds the tombstones that a page passes in one keyRange.
 const maxRangePauses = 4
 
-// A keyRange collects the Redis keys among the rows of one hash and namespace ID for a keyListing. Its positions
+// A keyRange collects the Redis keys or the partitions among the rows of one hash and namespace ID for a keyListing. Its positions
 // are the parts of row keys that follow prefix.
 type keyRange struct {
 	listing *keyListing
@@ -43,7 +43,7 @@ func (r *keyRange) reset(listing *keyListing, hash uint64, namespaceID uint32) {
 	*r = keyRange{listing: listing, prefix: binary.BigEndian.AppendUint32(rowSegment.appendPosition(r.prefix[:0], hash), namespaceID), keys: r.keys[:0]}
 }
 
-// findKeyStart returns the start of the Redis key that contains position, or position if there is none.
+// findKeyStart returns the start of the Redis key or the partition that contains position, or position if there is none.
 func (r *keyRange) findKeyStart(position []byte) []byte {
 	if len(position) == 0 {
 		return position
@@ -51,6 +51,9 @@ func (r *keyRange) findKeyStart(position []byte) []byte {
 	decoded, err := decodeDataKey(slices.Concat(r.prefix, position))
 	if err != nil {
 		return position // A position between two keys need not be a row key.
+	}
+	if r.listing.partitionQuery != nil {
+		return position[:len(position)-len(decoded.suffix)]
 	}
 	if key, prefixBytes := rediscmd.FindKeyOfRow(decoded.name, decoded.suffix); key != nil {
 		return position[:len(position)-len(decoded.suffix)+prefixBytes]
@@ -95,8 +98,10 @@ func (r *keyRange) readRows(lower, upper []byte, stepBudget int) error {
 		}
 		isFull := len(l.page.Items)+len(r.keys) >= l.limit || l.sizeBytes+r.sizeBytes >= maxListingPageBytes
 		if position.state == cursorAtRow && (isFull || r.stepCount >= stepBudget) || r.pauseCount >= maxRangePauses && stepBudget != math.MaxInt {
-			r.next = r.selectNextPosition(lower, position)
-			return nil
+			if next := r.selectNextPosition(lower, position); r.canPauseAt(next) {
+				r.next = next
+				return nil
+			}
 		}
 		if position.state == cursorAtRow {
 			r.stepCount += countListingSteps(position)
@@ -134,6 +139,12 @@ func (r *keyRange) selectNextPosition(lower []byte, position cursorPosition) []b
 	return bytes.Clone(keyStart)
 }
 
+// canPauseAt is false inside a partition's lists, since the next page of partitions would start at the first of them again.
+func (r *keyRange) canPauseAt(position []byte) bool {
+	l := r.listing
+	return l.partitionQuery == nil || r == &l.rows || len(r.findKeyStart(position)) == len(position)
+}
+
 // visitRow gets an absent row for a key at which the cursor has paused. It returns the prefix of the rows that can
 // add nothing more, or nil.
 func (r *keyRange) visitRow(key []byte, stored layout.Row) ([]byte, error) {
@@ -141,18 +152,25 @@ func (r *keyRange) visitRow(key []byte, stored layout.Row) ([]byte, error) {
 	if err != nil {
 		return nil, engine.MarkCorruption(err)
 	}
-	step := r.listing.step
+	step, query := r.listing.step, r.listing.partitionQuery
+	partitionPrefix := key[:len(key)-len(decoded.suffix)]
+	if !bytes.HasPrefix(decoded.name, query.GetPrefix()) {
+		return partitionPrefix, nil
+	}
 	stored = r.listing.auxiliary.resolveRowAt(key, stored)
 	redisKey, prefixBytes := rediscmd.FindKeyOfRow(decoded.name, decoded.suffix)
 	isList, hasSuffix, isLive := wire.IsListNamespace(decoded.namespaceID), len(decoded.suffix) > prefixBytes, stored.IsLive(step.state.TimeMs)
 	keyPrefix := key[:len(key)-len(decoded.suffix)+prefixBytes]
 	switch {
-	case redisKey == nil || !isLive && !isList:
+	case redisKey == nil && (isList || query == nil) || !isLive && !isList:
 		return nil, nil
 	case isList && (hasSuffix || !isLive):
 		// The header is a list's first row, so this list has no live one.
 	case stored.IsExpired(step.call.NowMs):
 		step.call.NeedsLog = true
+	case query != nil:
+		r.addKey(partitionPrefix, decoded.name, "")
+		return partitionPrefix, nil
 	case isList:
 		r.addKey(keyPrefix, redisKey, "list")
 	case hasSuffix:

@@ -256,6 +256,10 @@ func (g *logGenerator) drawOperation() (operation *wire.Operation) {
 			Operations: generateOperations(1+g.IntN(4), func(int) *wire.Operation {
 				nested := g.drawMutation(partitionKey)
 				nested.PartitionKey = nil
+				if nested.Type == wire.OpDelete && wire.RuleChecks.IsActive(g.entryVersion) && g.IntN(2) == 0 {
+					nested.Type = wire.OpCheck
+					nested.Options = chooseFrom(g, &wire.OperationOptions{IfAbsent: true}, &wire.OperationOptions{IfPresent: true})
+				}
 				return nested
 			}),
 		})
@@ -296,6 +300,9 @@ func (g *logGenerator) drawCommand(f *fixture) *wire.Command {
 				return ValidateOperation(testNamespaceID, operation) != nil || GetRequiredEntryVersion(operation) > g.entryVersion
 			}),
 		})
+		if wire.RuleDefaultTTL.IsActive(g.entryVersion) {
+			command.Requests[len(command.Requests)-1].DefaultTtlMs = chooseFrom[uint64](g, 0, 0, 0, 0, 0, 0, 20, 5000)
+		}
 	}
 	return command
 }

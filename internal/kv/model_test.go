@@ -35,6 +35,8 @@ type model struct {
 	records             map[modelKey]modelRecord
 	lastVersion, timeMs uint64
 	entryVersion        uint32
+	// defaultTTLMs is that of the current request.
+	defaultTTLMs uint64
 }
 
 func newModel(hashRange *wire.HashRange) *model {
@@ -177,6 +179,8 @@ func (m *model) mutateRows(key modelKey, operation *wire.Operation) *wire.Result
 		return &wire.Result{}
 	case options.IfAbsent && found, options.IfPresent && !found, options.IfVersion != 0 && options.IfVersion != previous.version:
 		return &wire.Result{Code: wire.CodeConditionFailed}
+	case operation.Type == wire.OpCheck:
+		return &wire.Result{Version: previous.version, ExpiresAtMs: previous.expiresAtMs}
 	case operation.Type == wire.OpDelete:
 		delete(m.rows, key)
 		return &wire.Result{Version: previous.version}
@@ -194,6 +198,9 @@ func (m *model) mutateRows(key modelKey, operation *wire.Operation) *wire.Result
 		if !sum.Add(sum, big.NewInt(options.Delta)).IsInt64() {
 			return &wire.Result{Code: wire.CodeIntegerOverflow}
 		}
+		if options.Minimum != nil && sum.Int64() < *options.Minimum {
+			return &wire.Result{Code: wire.CodeConditionFailed}
+		}
 		updated, result.Value = modelRow{value: sum.String(), expiresAtMs: previous.expiresAtMs}, []byte(sum.String())
 	}
 	if operation.Type == wire.OpSetTTL {
@@ -204,6 +211,9 @@ func (m *model) mutateRows(key modelKey, operation *wire.Operation) *wire.Result
 	}
 	if options.TtlMs != 0 {
 		updated.expiresAtMs = m.timeMs + options.TtlMs
+	}
+	if updated.expiresAtMs == 0 && m.defaultTTLMs != 0 {
+		updated.expiresAtMs = m.timeMs + m.defaultTTLMs
 	}
 	if m.entryVersion >= wire.EntryVersion3 {
 		result.ExpiresAtMs = updated.expiresAtMs

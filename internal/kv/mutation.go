@@ -109,6 +109,8 @@ func (b *Batch) applySingleMutation(target partition, operation *wire.Operation)
 	switch kind := operation.Type; {
 	case kind == wire.OpPut || kind == wire.OpDelete || kind == wire.OpIncrement || kind == wire.OpSetTTL && wire.RuleSetTTL.IsActive(b.state.EntryVersion):
 		return b.applyRowMutation(key, operation)
+	case kind == wire.OpCheck && wire.RuleChecks.IsActive(b.state.EntryVersion):
+		return b.applyRowMutation(key, operation)
 	case kind != wire.OpDeleteRange:
 		return wire.NewFailure(wire.CodeInvalidArgument, "operation type=%d is not valid here", operation.Type), nil
 	case !b.meter.ChargeWrite(len(key)):
@@ -144,6 +146,9 @@ func (b *Batch) applyRowMutation(key []byte, operation *wire.Operation) (*wire.R
 	if failure := checkCondition(operation, previous.Version); failure != nil {
 		return failure, nil
 	}
+	if operation.Type == wire.OpCheck {
+		return &wire.Result{Version: previous.Version, ExpiresAtMs: previous.ExpiresAtMs}, nil
+	}
 	writtenBytes := len(key) + len(operation.Value)
 	if operation.Type == wire.OpSetTTL {
 		writtenBytes += len(previous.Value)
@@ -173,6 +178,9 @@ func (b *Batch) applyRowMutation(key []byte, operation *wire.Operation) (*wire.R
 
 // storeRow is putRow with a new expiry time, unless ttlMs is 0. It returns the result of the write.
 func (b *Batch) storeRow(key []byte, updated layout.Row, ttlMs uint64) *wire.Result {
+	if ttlMs == 0 && updated.ExpiresAtMs == 0 {
+		ttlMs = b.defaultTTLMs
+	}
 	if ttlMs != 0 {
 		updated.ExpiresAtMs, updated.IsHashExpiry = b.ttlStartMs+ttlMs, false
 	}
@@ -233,6 +241,10 @@ func (b *Batch) applyIncrement(key []byte, operation *wire.Operation, previous l
 	sum := current + delta
 	if (sum > current) != (delta > 0) {
 		return wire.NewFailure(wire.CodeIntegerOverflow, "increment=%d overflows value=%d of sort_key=%q", delta, current, operation.SortKey)
+	}
+	if options := operation.Options; options.HasMinimum() && sum < *options.Minimum && wire.RuleMinimum.IsActive(b.state.EntryVersion) {
+		return wire.NewFailure(wire.CodeConditionFailed, "increment=%d would change value=%d of sort_key=%q to %d, which is below minimum=%d",
+			delta, current, operation.SortKey, sum, *options.Minimum)
 	}
 	value := strconv.AppendInt(nil, sum, 10)
 	ttlMs := operation.GetOptions().GetTtlMs()

@@ -84,6 +84,9 @@ func (s *propertyState) drawMutation(t *rapid.T) *wire.Operation {
 		operation.Value = []byte(drawFrom(t, "value", "", "text", "7", "-7", "07", "-0", "+1", "9223372036854775807", "9223372036854775808"))
 	case wire.OpIncrement:
 		operation.Options.Delta = drawFrom[int64](t, "delta", 1, 0, -1, math.MaxInt64, math.MinInt64)
+		if wire.RuleMinimum.IsActive(s.model.entryVersion) && rapid.Bool().Draw(t, "has_minimum") {
+			operation.Options.Minimum = new(drawFrom[int64](t, "minimum", 0, 0, 1, -7, 7, 8, math.MinInt64))
+		}
 	}
 	switch {
 	case operationType == wire.OpSetTTL:
@@ -104,6 +107,14 @@ func (s *propertyState) drawMutation(t *rapid.T) *wire.Operation {
 	return operation
 }
 
+func (s *propertyState) drawNestedOperation(t *rapid.T) *wire.Operation {
+	if !wire.RuleChecks.IsActive(s.model.entryVersion) || rapid.IntRange(0, 3).Draw(t, "is_check") != 3 {
+		return s.drawMutation(t)
+	}
+	conditions := []*wire.OperationOptions{{IfAbsent: true}, {IfPresent: true}, {IfVersion: max(s.model.lastVersion, 1)}}
+	return withOptions(newOperation(wire.OpCheck, "", drawSortKey(t)), drawFrom(t, "check", conditions...))
+}
+
 func (s *propertyState) drawRequestID(t *rapid.T, partitionKey string) string {
 	timeMs := s.leader.timeMs + drawFrom[uint64](t, "id_hours", 30, 30, 32, 33, 7, 6, 5)*hourMs - 30*hourMs
 	return drawFrom(t, "request_id", "", newNativeID(timeMs, partitionKey), newTimedID(timeMs, 0xab), strings.ToUpper(newTimedID(timeMs, 0xab)),
@@ -117,7 +128,7 @@ func (s *propertyState) drawWrite(t *rapid.T) *wire.Operation {
 	}
 	operation := s.drawMutation(t)
 	if kind == "atomic" {
-		nested := rapid.SliceOfN(rapid.Custom(s.drawMutation), 1, 5).Draw(t, "nested")
+		nested := rapid.SliceOfN(rapid.Custom(s.drawNestedOperation), 1, 5).Draw(t, "nested")
 		operation = &wire.Operation{Type: wire.OpAtomicBatch, Options: &wire.OperationOptions{Operations: nested}}
 	}
 	if kind == "purge" && wire.RulePurge.IsActive(s.model.entryVersion) {
@@ -164,6 +175,9 @@ func (s *propertyState) drawCommand(t *rapid.T) *wire.Command {
 	command.MigrateRecords = command.EntryVersion != 0 && rapid.Bool().Draw(t, "migrate")
 	for range rapid.IntRange(1, 2).Draw(t, "request_count") {
 		request := &wire.Request{NamespaceId: drawFrom[uint32](t, "namespace", 1, 1, 1, 2)}
+		if wire.RuleDefaultTTL.IsActive(command.EntryVersion) {
+			request.DefaultTtlMs = drawFrom[uint64](t, "default_ttl", 0, 0, 5, 2*hourMs)
+		}
 		for range rapid.IntRange(0, 12).Draw(t, "operation_count") {
 			if rapid.IntRange(0, 2).Draw(t, "is_read") == 2 {
 				request.Operations = append(request.Operations, s.drawRead(t))
@@ -185,6 +199,7 @@ func (s *propertyState) applyBatch(t *rapid.T) {
 		requireNoError(t, err)
 		s.model.advanceTime(command.TimeMs)
 		for requestIndex, request := range command.Requests {
+			s.model.defaultTTLMs = request.DefaultTtlMs
 			for index, operation := range request.Operations {
 				s.compareResult(t, request.NamespaceId, operation, results[requestIndex][index])
 			}

@@ -24,6 +24,8 @@ type redisRows struct {
 	// lastLarge is the row that the latest access has got, if that is large. Its value is valid until the next access, so
 	// consecutive reads of one row load it and cost its length only once.
 	lastLarge largeRow
+	// unexpiringKeys is the next result of TakeUnexpiringKeys.
+	unexpiringKeys [][]byte
 
 	// Each of these voids the program's outcome.
 	err                    error
@@ -234,6 +236,7 @@ func (r *redisRows) DeletePrefix(prefix []byte) {
 // setRow charges only the growth of a value that the program has put before, since the earlier one is never committed.
 func (r *redisRows) setRow(target partition, sortKey []byte, stored layout.Row) {
 	if key := r.chargeRowKey(target, sortKey); key != nil {
+		r.noteExpiry(key, stored.ExpiresAtMs)
 		replaced := r.step.batch.putRow(key, stored)
 		r.meter.ChargeBytes(max(len(stored.Value)-len(replaced.Value), 0))
 	}

@@ -55,8 +55,9 @@ func computeDigest(operation *wire.Operation, entryVersion uint32, hasWeak bool)
 			operation = nested[index-1]
 		}
 		options, value := operation.GetOptions(), rediscmd.GetRequestContent(operation, entryVersion)
+		hasMinimum := options.HasMinimum() && wire.RuleMinimum.IsActive(entryVersion)
 		flags := encodeFlag(options.GetIfAbsent(), 1) | encodeFlag(options.GetIfPresent(), 2) |
-			encodeFlag(options.GetPurge() && wire.RulePurge.IsActive(entryVersion), 4)
+			encodeFlag(options.GetPurge() && wire.RulePurge.IsActive(entryVersion), 4) | encodeFlag(hasMinimum, 8)
 		header := appendIntegers(buffer[:0], uint64(operation.Type), flags,
 			options.GetIfVersion(), options.GetTtlMs(), uint64(options.GetDelta()), uint64(len(operation.SortKey)), uint64(len(value)))
 		for _, part := range [...][]byte{header, operation.SortKey, value} {
@@ -75,6 +76,10 @@ func computeDigest(operation *wire.Operation, entryVersion uint32, hasWeak bool)
 		}
 		if hasStrong {
 			strong.Write(appendIntegers(buffer[:0], options.GetExpiresAtMs(), options.GetInitialTtlMs(), encodeFlag(options.GetIsHashExpiry(), 1)))
+		}
+		if hasMinimum {
+			addIntegers(&weak, uint64(*options.Minimum))
+			strong.Write(appendIntegers(buffer[:0], uint64(*options.Minimum)))
 		}
 	}
 	if hasWeak {

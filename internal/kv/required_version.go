@@ -19,6 +19,10 @@ func GetRequiredEntryVersion(operation *wire.Operation) uint32 {
 		return wire.RuleNamespaceLifeCycle.GetEntryVersion()
 	case operation.Type == wire.OpAppend:
 		return wire.RuleAppend.GetEntryVersion()
+	case operation.Type == wire.OpCheck:
+		return wire.RuleChecks.GetEntryVersion()
+	case operation.Options.HasMinimum():
+		return wire.RuleMinimum.GetEntryVersion()
 	case operation.GetOptions().GetIsHashExpiry():
 		return wire.RulePutHashExpiry.GetEntryVersion()
 	case operation.Type == wire.OpSetTTL:

@@ -94,8 +94,8 @@ func (p *Prefetch) AddRows(request *wire.Request) {
 func readsRow(operation *wire.Operation) bool {
 	switch options := operation.Options; operation.Type {
 	case wire.OpPut:
-		return options.GetIfVersion() != 0 || options.GetIfAbsent() || options.GetIfPresent()
-	case wire.OpGet, wire.OpDelete, wire.OpIncrement, wire.OpSetTTL:
+		return options.HasCondition()
+	case wire.OpGet, wire.OpDelete, wire.OpIncrement, wire.OpSetTTL, wire.OpCheck:
 		return true
 	default:
 		return false

@@ -295,7 +295,7 @@ func (w *writeRouter) add(e *execution, member *replica.Replica, index int) {
 	writes := (*w)[member]
 	if writes == nil {
 		writes = &writeSet{execution: e, member: member}
-		request := &wire.Request{NamespaceId: e.request.NamespaceId, ShardKey: e.request.ShardKey}
+		request := &wire.Request{NamespaceId: e.request.NamespaceId, ShardKey: e.request.ShardKey, DefaultTtlMs: e.request.DefaultTtlMs}
 		writes.Write = replica.Write{Request: request, Deadline: e.deadline, Finish: writes.finish}
 		(*w)[member] = writes
 	}
@@ -314,6 +314,10 @@ func (w writeRouter) submit() {
 
 // submitWrite queues write on member, or refuses it.
 func (n *Node) submitWrite(member *replica.Replica, write *replica.Write) {
+	// A gateway can learn of a new namespace before this node does. Otherwise the node decides, because an older gateway sends no TTL.
+	if namespace := n.replicas.FindNamespace(write.Request.NamespaceId); namespace != nil {
+		write.Request.DefaultTtlMs = namespace.DefaultTtlMs
+	}
 	if refusal := n.admitWrites(member, write.Request); refusal != nil {
 		n.metrics.countRefusedWrites(refusal.Code, len(write.Request.Operations))
 		write.Fail(refusal)

@@ -89,6 +89,7 @@ func (n *Node) repeatAfterIntents(member *replica.Replica, write *replica.Write,
 		}
 		request := &wire.Request{
 			NamespaceId: namespaceID, ShardKey: write.Request.ShardKey, MaxResponseBytes: write.Request.MaxResponseBytes, Operations: operations,
+			DefaultTtlMs: write.Request.DefaultTtlMs,
 		}
 		for position, result := range n.proposeAndWait(member, request, write.Deadline) {
 			results[indexes[position]] = result

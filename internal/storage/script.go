@@ -18,7 +18,7 @@ func (e *execution) startScript(table *replica.Table, index int) {
 	if e.results[index] = kv.ValidateOperationFields(namespaceID, operation); e.results[index] != nil {
 		return
 	}
-	namespace := &wire.Namespace{Id: namespaceID, ShardKey: e.request.ShardKey}
+	namespace := &wire.Namespace{Id: namespaceID, ShardKey: e.request.ShardKey, DefaultTtlMs: e.request.DefaultTtlMs}
 	position := e.findShard(table, operation.RoutingHash(namespace.ShardKey), index)
 	if position < 0 {
 		return
@@ -94,7 +94,9 @@ func (n *Node) executeForScript(namespace *wire.Namespace, operation *wire.Opera
 func (n *Node) executeThroughLog(
 	member *replica.Replica, namespace *wire.Namespace, operation *wire.Operation, deadline time.Time,
 ) *wire.Result {
-	request := &wire.Request{NamespaceId: namespace.Id, ShardKey: namespace.ShardKey, Operations: []*wire.Operation{operation}}
+	request := &wire.Request{
+		NamespaceId: namespace.Id, ShardKey: namespace.ShardKey, DefaultTtlMs: namespace.DefaultTtlMs, Operations: []*wire.Operation{operation},
+	}
 	startedAt := time.Now()
 	results := n.proposeAndWait(member, request, deadline)
 	if results[0].Code == wire.CodeOK && !kv.NeedsMark(member.GetState(), namespace.Id, operation) {

@@ -48,6 +48,9 @@ func ValidateConfig(config *wire.ClusterConfig) error {
 			path := []string{"namespaces", strconv.Itoa(index), "shard_key", parameter}
 			return newConfigError(path, "shard_key of namespace %q: %v", namespace.Name, err)
 		}
+		if err := wire.CheckDefaultTTL(namespace.DefaultTtlMs); err != nil {
+			return newConfigError([]string{"namespaces", strconv.Itoa(index), "default_ttl"}, "%v", err)
+		}
 		if policy := namespace.FormatOpaqueIDPolicy(); policy != "" {
 			if err := new(wire.Namespace).SetOpaqueIDPolicy(policy); err != nil {
 				return newConfigError([]string{"namespaces", strconv.Itoa(index), "opaque_request_ids"}, "%v", err)

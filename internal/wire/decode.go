@@ -156,6 +156,9 @@ func decodeOptions(options *OperationOptions, data []byte, maxNested, unknownLim
 			if options.HashRange != nil {
 				unknownBytes += len(options.HashRange.unknownFields)
 			}
+			if options.PartitionQuery != nil {
+				unknownBytes += len(options.PartitionQuery.unknownFields)
+			}
 			reader.checkSize("the unknown fields of an operation's options", unknownBytes, unknownLimitBytes)
 			continue
 		}

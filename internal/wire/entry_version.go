@@ -59,6 +59,9 @@ func (x *Command) CheckDecodable() error {
 		if (request.OpaqueIdRetentionHours != 0 || request.RejectsOpaqueIds) && !RuleOpaqueIDPolicy.IsActive(x.EntryVersion) {
 			return fmt.Errorf("command of entry_version=%d has a policy for opaque request IDs", x.EntryVersion)
 		}
+		if request.DefaultTtlMs != 0 && !RuleDefaultTTL.IsActive(x.EntryVersion) {
+			return fmt.Errorf("command of entry_version=%d has default_ttl_ms=%d", x.EntryVersion, request.DefaultTtlMs)
+		}
 		if _, err := request.ShardKey.Validate(); err != nil {
 			return fmt.Errorf("shard_key: %w", err)
 		}

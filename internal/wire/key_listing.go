@@ -32,5 +32,8 @@ func validateKeyListing(operation *Operation) *Result {
 	if failure := checkSize("position", len(operation.Value), maxListingSuffixBytes); failure != nil {
 		return failure
 	}
+	if failure := operation.Options.PartitionQuery.validate(); failure != nil {
+		return failure
+	}
 	return validateOptions(operation.Type, operation.Options)
 }

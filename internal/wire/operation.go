@@ -15,6 +15,7 @@ const (
 	OpResolve     = OperationType_OPERATION_TYPE_RESOLVE
 	OpSetTTL      = OperationType_OPERATION_TYPE_SET_TTL
 	OpRestore     = OperationType_OPERATION_TYPE_RESTORE
+	OpCheck       = OperationType_OPERATION_TYPE_CHECK
 )
 
 // The metadata shard owns hash 0, which only the empty partition key has. Clients cannot use that
@@ -76,7 +77,7 @@ func (x *Operation) IsWrite() bool {
 
 // isRowOperation reports whether the type is known, and is validated by its sort key, value and options.
 func (x *Operation) isRowOperation() bool {
-	return x.Type >= OpGet && x.Type <= OpResolve || x.Type == OpSetTTL || x.Type == OpAppend
+	return x.Type >= OpGet && x.Type <= OpResolve || x.Type == OpSetTTL || x.Type == OpAppend || x.Type == OpCheck
 }
 
 // StoresRow reports whether a successful operation of this type gives its key a new version.
@@ -86,7 +87,17 @@ func (x OperationType) StoresRow() bool {
 
 // HasSingleKey reports whether the operation touches only the key that it names.
 func (x *Operation) HasSingleKey() bool {
-	return x.Type == OpGet || x.Type == OpPut || x.Type == OpDelete || x.Type == OpIncrement || x.Type == OpSetTTL
+	return x.Type == OpGet || x.Type == OpPut || x.Type == OpDelete || x.Type == OpIncrement || x.Type == OpSetTTL || x.Type == OpCheck
+}
+
+// HasCondition reports whether the options depend on the key's version. x may be nil.
+func (x *OperationOptions) HasCondition() bool {
+	return x.GetIfVersion() != 0 || x.GetIfAbsent() || x.GetIfPresent()
+}
+
+// HasMinimum reports whether the options have a lower bound, which may be 0. x may be nil.
+func (x *OperationOptions) HasMinimum() bool {
+	return x != nil && x.Minimum != nil
 }
 
 // HasSingleRow reports whether the operation reads or writes one row, whose key need not be known in advance.
@@ -100,7 +111,7 @@ func (x *Operation) PayloadBytes() int {
 	if x.Options == nil {
 		return size
 	}
-	size += len(x.Options.StartKey) + len(x.Options.EndKey)
+	size += len(x.Options.StartKey) + len(x.Options.EndKey) + len(x.Options.PartitionQuery.GetPrefix())
 	for _, nested := range x.Options.Operations {
 		size += len(nested.SortKey) + len(nested.Value)
 	}

@@ -74,5 +74,8 @@ const (
 	RuleOpaqueIDPolicy   Rule = EntryVersion5 // A request can reject new opaque request IDs, or give their records an expiry hour.
 	RuleExpiryRequests   Rule = EntryVersion5 // A replica stores up to which key it has filed expiry requests.
 	RuleUnusedHeaders    Rule = EntryVersion5 // A command can delete the headers of hashes that have no field left.
+	RuleChecks           Rule = EntryVersion5 // OpCheck exists.
+	RuleMinimum          Rule = EntryVersion5 // An increment can have a lower bound.
+	RuleDefaultTTL       Rule = EntryVersion5 // A request can give a TTL to each key that it would leave without one.
 	RuleShardKeys        Rule = EntryVersion5 // Request.shard_key and BackupRow.shard_key_hash decide the hashes of partitions.
 )

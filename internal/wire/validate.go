@@ -92,8 +92,11 @@ func validateContent(operation *Operation) *Result {
 	if failure := validateFields(operation); failure != nil {
 		return failure
 	}
-	if operation.Type == OpAtomicBatch {
+	switch operation.Type {
+	case OpAtomicBatch:
 		return validateAtomicBatch(operation.GetOptions().GetOperations())
+	case OpCheck:
+		return NewFailure(CodeInvalidArgument, "the check of sort_key=%.100q is only valid inside an atomic batch", operation.SortKey)
 	}
 	return nil
 }
@@ -142,6 +145,9 @@ func validateFields(operation *Operation) *Result {
 	if operation.Type == OpSetTTL && operation.GetOptions().GetTtlMs() == 0 {
 		return NewFailure(CodeInvalidArgument, "ttl is missing")
 	}
+	if operation.Type == OpCheck && !operation.Options.HasCondition() {
+		return NewFailure(CodeInvalidArgument, "the check of sort_key=%.100q needs if_version, if_absent or if_present", operation.SortKey)
+	}
 	if operation.Options == nil {
 		return nil
 	}
@@ -153,7 +159,6 @@ func validateFields(operation *Operation) *Result {
 
 func validateOptions(operationType OperationType, options *OperationOptions) *Result {
 	storesValue := operationType.StoresRow()
-	hasCondition := options.IfVersion != 0 || options.IfAbsent || options.IfPresent
 	switch {
 	case options.TtlMs > uint64(MaxTTL/time.Millisecond):
 		return NewFailure(CodeInvalidArgument, "ttl=%dms exceeds the limit of %s", options.TtlMs, MaxTTL)
@@ -167,8 +172,12 @@ func validateOptions(operationType OperationType, options *OperationOptions) *Re
 		return NewFailure(CodeInvalidArgument, "expires_at_ms=%d is only valid for a put, and below 2^63", options.ExpiresAtMs)
 	case options.IsHashExpiry && options.ExpiresAtMs == 0:
 		return NewFailure(CodeInvalidArgument, "is_hash_expiry is only valid with expires_at_ms")
-	case hasCondition && (operationType == OpAppend || !storesValue && operationType != OpDelete):
-		return NewFailure(CodeInvalidArgument, "a condition is only valid for a put, a delete or an increment")
+	case options.HasCondition() && (operationType == OpAppend || !storesValue && operationType != OpDelete && operationType != OpCheck):
+		return NewFailure(CodeInvalidArgument, "a condition is only valid for a put, a delete, an increment, a TTL change or a check")
+	case options.Minimum != nil && operationType != OpIncrement:
+		return NewFailure(CodeInvalidArgument, "minimum=%d is only valid for an increment", *options.Minimum)
+	case options.PartitionQuery != nil && operationType != OpListKeys:
+		return NewFailure(CodeInvalidArgument, "partition_query is only valid for a key listing")
 	case options.IfAbsent && (options.IfVersion != 0 || options.IfPresent):
 		return NewFailure(CodeInvalidArgument, "if_absent contradicts if_version=%d, if_present=%t", options.IfVersion, options.IfPresent)
 	case len(options.Operations) > 0 && operationType != OpAtomicBatch:
@@ -197,10 +206,10 @@ func validateAtomicBatch(operations []*Operation) *Result {
 	}
 	for index, operation := range operations {
 		switch operation.Type {
-		case OpPut, OpDelete, OpIncrement, OpDeleteRange, OpSetTTL, OpAppend:
+		case OpPut, OpDelete, OpIncrement, OpDeleteRange, OpSetTTL, OpAppend, OpCheck:
 		default:
 			return NewFailure(CodeInvalidArgument,
-				"operations[%d] of an atomic batch must be a put, append, delete, increment, range delete or TTL change", index)
+				"operations[%d] of an atomic batch must be a put, append, delete, increment, range delete, TTL change or check", index)
 		}
 		if len(operation.PartitionKey) > 0 || len(operation.RequestId) > 0 {
 			return NewFailure(CodeInvalidArgument, "operations[%d] of an atomic batch has its own partition_key or request_id", index)

@@ -104,7 +104,7 @@ type apiCall struct{ method, path, body string }
 
 var apiCalls = []apiCall{
 	{"PUT", keyURL + "?ttl=1h&timeout=30s", "1"},
-	{"POST", keyURL + "?increment=-5&ttl=1h30m", ""},
+	{"POST", keyURL + "?increment=-5&ttl=1h30m&minimum=-100", ""},
 	{"PATCH", keyURL + "?ttl=2h", ""},
 	{"GET", keyURL + "?", ""},
 	{"POST", "/v1/kv/default/p?prefix=log&ttl=1h", "text"},
@@ -117,8 +117,10 @@ var apiCalls = []apiCall{
 		{"op": "atomic", "partition_key": "q", "request_id_base64": "YXRvbWlj", "operations": [
 			{"op": "increment", "sort_key": "n", "delta": 1, "initial_ttl": "1h"}, {"op": "set_ttl", "sort_key": "n", "ttl": "2h"},
 			{"op": "append", "prefix": "log", "value": ""}, {"op": "append", "prefix_base64": "/w==", "value": "", "ttl": "1h"},
+			{"op": "check", "sort_key": "n", "if_present": true}, {"op": "increment", "sort_key": "n", "delta": -1, "minimum": 0},
 			{"op": "delete_range", "prefix": "n"}, {"op": "delete_range", "all": true}]}]}`},
 	{"GET", "/v1/kv/default/p?limit=1&reverse=true&prefix=", ""},
+	{"GET", "/v1/kv/default?limit=1&prefix=&worker=1/1", ""},
 	{"GET", "/v1/requests/default/atomic?partition_key=q", ""},
 	{"POST", "/v1/requests/default/fenced/resolve?partition_key=p", ""},
 	{"GET", "/v1/changes/default?worker=1/2&wait=1s", ""},

@@ -40,10 +40,12 @@ func TestRollingUpgrade(t *testing.T) {
 		"storage nodes first": func(c *processCluster) {
 			c.replaceProcesses(current, storageNames[:2]...)
 			c.requireShardKeyRefused()
+			c.requireCommonWritesRefused()
 			c.replaceProcesses(current, storageNames[2])
 			c.waitForEntryVersion(wire.MaxEntryVersion)
 			c.replaceProcesses(current, gatewayNames[0])
 			c.requireShardKeyOnlyOnFirstGateway()
+			c.requireCommonWritesThroughPreviousGateway()
 			c.replaceProcesses(current, gatewayNames[1])
 			c.replaceProcesses(current, sidecarNames...)
 		},

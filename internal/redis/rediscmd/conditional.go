@@ -165,15 +165,17 @@ func (m *Machine) runConditional() Outcome {
 		m.nowMs, m.lagMs = timeMs, lagMs
 	}
 	// As in a Draft, the overlay keeps a row whose TTL has passed since timeMs visible to the later commands.
-	buffered := newOverlay(m.rows)
+	stored := m.rows
+	buffered := newOverlay(stored)
 	m.rows, body = buffered, body[conditionCount:]
 	m.replies = AppendHeader(m.replies[:0], TypeArray, len(body))
 	if failure := m.runAtomically(body); failure != nil {
 		return Outcome{WorkBytes: m.workBytes, Failure: failure}
 	}
-	if buffered.flushWrites(); m.meter.IsExceeded() {
-		return Outcome{WorkBytes: m.workBytes, Failure: wire.NewFailure(wire.CodeTooLarge,
-			"the transaction was not applied, because the rows to load and write exceed the work limit of %d bytes", wire.MaxOperationWorkBytes)}
+	buffered.flushWrites()
+	m.rows = stored
+	if m.applyDefaultTTL(); m.meter.IsExceeded() {
+		return m.newWorkLimitOutcome()
 	}
 	if parts := header[commitHeaderArguments:]; len(parts) > 0 {
 		return Outcome{Replies: slices.Concat(parts...), WorkBytes: m.workBytes}

@@ -71,6 +71,9 @@ type replicatedRows interface {
 	GetWorkMeter() *wire.WorkMeter
 	// GetReplicatedTimeMs returns the time by which rows expire.
 	GetReplicatedTimeMs() uint64
+	// TakeUnexpiringKeys returns the keys of which a row was stored without an expiry time since the last call, and the time at
+	// which the namespace's default TTL ends. It returns no keys if there is no default TTL.
+	TakeUnexpiringKeys() (keys [][]byte, expiresAtMs uint64)
 }
 
 // findWorkMeter returns the meter of rows, or else one without a limit.
@@ -159,7 +162,11 @@ func (m *Machine) RunPrefix(operation *wire.Operation, rows Rows, nowMs uint64, 
 			prefetchEnd += m.prefetchCommands(m.invocations[index:])
 		}
 		m.workLimitBytes = m.workBytes + MaxWorkBytes
-		if m.runCommand(next); m.meter.IsExceeded() {
+		m.runCommand(next)
+		if next.command.IsWrite() {
+			m.applyDefaultTTL()
+		}
+		if m.meter.IsExceeded() {
 			// A later command gets the whole limit when it is sent again.
 			if index > 0 {
 				m.replies = m.replies[:m.replyStart]
@@ -182,7 +189,15 @@ func (m *Machine) runTransaction() Outcome {
 	if failure := m.runAtomically(m.invocations); failure != nil {
 		return Outcome{WorkBytes: m.workBytes, Failure: failure}
 	}
+	if m.applyDefaultTTL(); m.meter.IsExceeded() {
+		return m.newWorkLimitOutcome()
+	}
 	return Outcome{Replies: m.replies, WorkBytes: m.workBytes}
+}
+
+func (m *Machine) newWorkLimitOutcome() Outcome {
+	return Outcome{WorkBytes: m.workBytes, Failure: wire.NewFailure(wire.CodeTooLarge,
+		"the transaction was not applied, because the rows to load and write exceed the work limit of %d bytes", wire.MaxOperationWorkBytes)}
 }
 
 // runAtomically returns nil, or the failure after which the writes of invocations must be undone.
@@ -233,8 +248,13 @@ func (m *Machine) runCommand(next invocation) {
 	// A command can format or build a value that reaches neither its reply nor the rows.
 	unchargedBytes := m.workBytes - startWorkBytes - (m.meter.SpentBytes - startSpentBytes)
 	if !m.meter.ChargeBytes(max(len(m.replies)-m.replyStart, unchargedBytes)) {
-		m.replyLimitError("ERR the rows to load and write exceed the work limit of %d bytes; use fewer arguments or commands", wire.MaxOperationWorkBytes)
+		m.replyWorkLimitError()
 	}
+}
+
+func (m *Machine) replyWorkLimitError() {
+	m.replyLimitError("ERR the rows to load and write exceed the work limit of %d bytes; use fewer arguments or commands",
+		wire.MaxOperationWorkBytes)
 }
 
 // chargeRow counts a row of which sizeBytes are returned or rewritten. If that exceeds the limit, it

@@ -63,13 +63,15 @@ type changeSet struct {
 	gets []*wire.Operation
 }
 
-func (c *changeSet) addOperation(namespaceID uint32, operation *wire.Operation) {
+func (c *changeSet) addOperation(request *wire.Request, operation *wire.Operation) {
 	if operation.Type == wire.OpRestore {
 		c.keys = append(c.keys, cachelog.ShardKey)
 		return
 	}
-	partition := cachelog.NewPartitionKey(namespaceID, operation.PartitionKey)
+	partition := cachelog.NewPartitionKey(request.NamespaceId, operation.PartitionKey)
 	sortKeys, isComplete := listChangedRows(operation)
+	// The write of one field gives the default TTL to its whole Redis hash.
+	isComplete = isComplete && (request.DefaultTtlMs == 0 || operation.Type != wire.OpRedisWrite)
 	if !isComplete {
 		c.keys = append(c.keys, partition)
 	}
@@ -120,7 +122,7 @@ func (s *Service) InterceptWrite(member *replica.Replica, write *replica.Write) 
 			markedPartitions = map[string]bool{}
 		}
 		markedPartitions[string(operation.PartitionKey)] = true
-		changes.addOperation(request.NamespaceId, operation)
+		changes.addOperation(request, operation)
 	}
 	if markedPartitions == nil {
 		return false

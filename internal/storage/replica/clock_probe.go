@@ -49,7 +49,7 @@ func (r *Replica) ProbeClock(current *Leadership, finish func(timeMs uint64, ref
 }
 
 func (w *Write) needsClockProbe() bool {
-	return w.timeMs == 0 && slices.ContainsFunc(w.Request.Operations, (*wire.Operation).SetsTTL)
+	return w.timeMs == 0 && w.Request.SetsTTL()
 }
 
 // startClockProbe fails write, or enqueues it later, on a peer's response. The write keeps the times of its arrival, so that

@@ -208,6 +208,9 @@ func (r *Replica) completeCommand(current *Leadership, next *proposal) bool {
 	}
 	for _, write := range next.writes {
 		r.setOpaqueIDFields(write, next.command.EntryVersion)
+		if !wire.RuleDefaultTTL.IsActive(next.command.EntryVersion) {
+			write.Request.DefaultTtlMs = 0 // The controller accepts a default TTL only once every shard has the rule.
+		}
 		next.command.TimeMs = max(next.command.TimeMs, cmp.Or(write.timeMs, timeMs))
 		next.command.TtlStartMs = max(next.command.TtlStartMs, cmp.Or(write.ttlStartMs, ttlStartMs))
 	}

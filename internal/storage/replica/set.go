@@ -70,8 +70,8 @@ type Set struct {
 	scheduler  scheduler
 	inlineTask eventloop.Task
 	prefetches chan writePrefetch
-	// opaqueIDPolicies is nil until the first proposal.
-	opaqueIDPolicies atomic.Pointer[opaqueIDPolicies]
+	// namespaceIndex is nil until the first proposal.
+	namespaceIndex atomic.Pointer[namespaceIndex]
 	// inboxBytes is the size of the received entries that the replicas have not processed.
 	inboxBytes atomic.Int64
 	// unpairedLogs has the logs without a replica, by shard ID. It is nil outside Load.

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/placement"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -16,12 +17,12 @@ func TestShardKeyWaitsForAShardThatAnEarlierReleaseCouldLead(t *testing.T) {
 		{Descriptor: &wire.ShardDescriptor{ShardId: 1}, Voters: []*placement.ReplicaView{unreachable, outdated, upgraded}},
 		{Descriptor: &wire.ShardDescriptor{ShardId: 2}, Voters: []*placement.ReplicaView{unreachable, outdated, outdated}},
 	}}
-	namespace := &wire.Namespace{Name: "chat"}
-	if err := checkShardsKnowShardKeys(view, namespace); err == nil || !strings.Contains(err.Error(), "shard_id=2") {
+	setting := &adminclient.NewSetting{Namespace: "chat", Name: "shard_key", Rule: wire.RuleShardKeys}
+	if err := checkShardsKnowSetting(view, setting); err == nil || !strings.Contains(err.Error(), "shard_id=2") {
 		t.Errorf("error=%v, expected one that names shard 2", err)
 	}
 	view.Shards[2].Voters[1] = upgraded
-	if err := checkShardsKnowShardKeys(view, namespace); err != nil {
+	if err := checkShardsKnowSetting(view, setting); err != nil {
 		t.Errorf("error=%v, expected none", err)
 	}
 }

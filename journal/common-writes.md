@@ -1,0 +1,47 @@
+# Checks, minimums, default TTLs and partition listings
+
+**Problem.** A model that tried kvgate as a demanding user checked group membership with `Increment(0, IfPresent)`, which changed the row's
+version, kept balances above zero with compare-and-set loops, expired a tenant by export and import, and could find its outboxes only with Redis `SCAN`.
+
+## Check and minimum
+
+Both fail with `condition_failed`, so every interface, the request records and their redaction already handle the result. A new code for
+"below the minimum" would have been unknown to the previous SDK's `IsRecordedOutcome`. The minimum is part of the request digest, only when it is set.
+It bounds the new value, also for a positive delta: one rule, with no case for the sign.
+
+A check is valid only inside an atomic batch. Alone it would be a get that costs a log entry. It counts as a write of its key for the order within a batch
+and for the gateway cache, which costs a needless invalidation and needs no code.
+
+## Default TTL
+
+| Who chooses the TTL | Why not, or why |
+| --- | --- |
+| Each replica, from its configuration | Replicas and replays would differ |
+| The gateway, by rewriting `ttl_ms` | The digest would change with the setting, so a retry would get `request_id_conflict`. A gateway of the previous release would store permanent rows |
+| The leader, in a field of the entry's request (chosen) | Deterministic, and outside the digest |
+
+A gateway can learn of a new namespace before a leader does, and the first rows would then be permanent. So the gateway sends its value, and the leader uses
+that only for a namespace that it does not know.
+
+**Redis.** Leaving Redis keys out was the simplest choice, but the Python and Node packages use only Redis, and a retention setting that silently skips them is a trap.
+Three places for the default were considered:
+
+- In `Rows.Put`. Each field of a hash would expire by itself, and a list's elements have no expiry time.
+- After each command, also inside a transaction. A script's commit runs its commands again, so `INCR` and `EXPIRE NX` would succeed in the draft and fail in the commit,
+  and a rate limiter would last for the default TTL.
+- After each command of a sequence, and after a whole transaction or script (chosen). The draft needs no default, and the result does not depend on how a
+  pipeline is cut into programs. The cost is that a script sees no TTL on a key that it has just created.
+
+One `HSET` can now change the expiry of every field of an older, permanent hash, and the gateway cache invalidated only the named fields. With a default TTL
+a Redis write therefore invalidates its whole partition. `TestDefaultTTLInvalidatesEveryCachedFieldOfAHash` fails without that.
+
+## Partition listing
+
+It is the key listing of `SCAN` with the partition as the unit, so it inherits the [bounds on what a page reveals](bugs/late-listing-reveals-hash.md) of other namespaces.
+A new operation type would stop a replica of the previous release, which takes an unknown type for a write. That release ignores an unknown option of a
+read and returns Redis keys, so a new node marks its result and the caller refuses a result without the mark.
+
+Rows are ordered by hash and then by namespace, so a listing passes one row of every partition in the cluster. An index of partitions would add a read and a
+write to each first put and last delete, on the main path. Workers divide the hashes instead, at bucket boundaries, which reveal no more than a shard's end does.
+
+MEASUREMENTS
