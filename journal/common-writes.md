@@ -44,4 +44,19 @@ read and returns Redis keys, so a new node marks its result and the caller refus
 Rows are ordered by hash and then by namespace, so a listing passes one row of every partition in the cluster. An index of partitions would add a read and a
 write to each first put and last delete, on the main path. Workers divide the hashes instead, at bucket boundaries, which reveal no more than a shard's end does.
 
-MEASUREMENTS
+## Measurements
+
+Three storage nodes, two gateways and the client shared four CPUs of a busy machine. The cluster had 9 million partitions and 13 million rows. Each figure is one run.
+
+| Listing through the SDK | One worker | Four workers |
+| --- | --- | --- |
+| 1,000,000 partitions beside 8,000,000 | 11.9 s (19.7 s at first) | 4.9 s (8.0 s) |
+| 20 partitions | 6.7 s | 1.9 s |
+| 3 partitions of 1,000,000 rows | 5.2 s | 2.0 s |
+| 1 partition of 1,000,000 expired rows | 5.0 s | 1.7 s |
+
+The first version spent half of a node's CPU time on one seek per partition. It now tries a step first, as the listing of strings does. The million took 14.1 s
+through the command before that and 9.9 s after it, and 14.9 s over HTTP before it.
+
+The median of 500 sequential calls was 0.90 ms for a put, 1.16 ms with a TTL and 1.13 ms with the default TTL; 0.88 ms for an increment and 0.96 ms with a minimum.
+An atomic batch took 0.99 ms with one check, and 25 ms with 9,999.

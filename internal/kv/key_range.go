@@ -117,8 +117,9 @@ func (r *keyRange) readRows(lower, upper []byte, stepBudget int) error {
 		} else {
 			lower = layout.GetSuccessor(position.key)
 		}
-		// A string has one row, and a step is cheaper than a seek.
-		if position.state == cursorAtRow && len(finishedPrefix) == len(position.key) && r == &l.rows {
+		// A string has one row, and so have many partitions. A step is cheaper than a seek.
+		mayBeLastRow := len(finishedPrefix) == len(position.key) || finishedPrefix != nil && l.partitionQuery != nil
+		if position.state == cursorAtRow && mayBeLastRow && r == &l.rows {
 			if position, err = l.cursor.stepToward(lower); err != nil {
 				return err
 			}
