@@ -130,6 +130,7 @@ func (r *redisRows) SetHashExpiry(prefix []byte, expiresAtMs uint64) {
 	if r.chargeRowKey(r.target, prefix) == nil {
 		return
 	}
+	r.noteExpiry(r.target.encodeAuxiliaryKey(prefix, auxiliaryHashHeader), expiresAtMs)
 	b := r.step.batch
 	b.state.LastVersion++
 	r.meter.ChargeBytes(b.renewHashHeader(r.target, prefix, b.state.LastVersion, expiresAtMs, b.state.TimeMs))
