@@ -32,8 +32,9 @@ Three places for the default were considered:
 - After each command of a sequence, and after a whole transaction or script (chosen). The draft needs no default, and the result does not depend on how a
   pipeline is cut into programs. The cost is that a script sees no TTL on a key that it has just created.
 
-One `HSET` can now change the expiry of every field of an older, permanent hash, and the gateway cache invalidated only the named fields. With a default TTL
-a Redis write therefore invalidates its whole partition. `TestDefaultTTLInvalidatesEveryCachedFieldOfAHash` fails without that.
+The first version gave the default to the whole hash whenever that had no expiry time. A model-run test showed that one `HSET` then replaced the explicit TTLs of
+the partition's other rows: a row of ten years and a lock of 60 s both expired in an hour. Now a hash expires as a whole only if the writes cover all of its fields, as when they
+create it. Otherwise the written fields get their own TTL. That also removed a special case from the gateway cache, which invalidates only the named fields.
 
 ## Partition listing
 

@@ -84,7 +84,8 @@ func TestDefaultTTLOfRedisKeys(t *testing.T) {
 		{"hset k f v;pexpire k 50", "persist k", 0, ":1", 9000},
 		{"", "append k a;append k b;get k", 0, ":1 :2 $2 ab", 9000},
 		{"", "hset k a 1;hset k b 2;hlen k", 0, ":1 :1 :2", 9000},
-		{"hset k a 1", "hset k b 2", 0, ":1", 9000},
+		{"hset k a 1", "hset k a 2", 0, ":0", 9000},
+		{"hset k a 1", "hset k b 2", 0, ":1", -1},
 		{"hset k a 1;pexpire k 50", "hset k b 2", 0, ":1", 50},
 		{"", "rpush k a b;lrange k 0 0", 0, ":2 *1 $1 a", 9000},
 		{"rpush k a;pexpire k 50", "rpush k b", 0, ":2", 50},
@@ -114,6 +115,23 @@ func TestDefaultTTLOfRedisKeys(t *testing.T) {
 					requireReplies(t, f.apply(build(0, "exists k"))[0], ":0")
 				}
 			})
+		}
+	}
+}
+
+func TestDefaultTTLChangesOnlyTheFieldsThatARedisCommandWrites(t *testing.T) {
+	for _, field := range []string{"0-first", "z-last"} {
+		f := newFeedFixture(t)
+		expectedTTLs := map[string]uint64{"permanent": 0, "short": 60, "long": 1 << 40}
+		for sortKey, ttlMs := range expectedTTLs {
+			f.apply(withOptions(newPut("user", sortKey, "v"), &wire.OperationOptions{TtlMs: ttlMs}))
+		}
+		requireReplies(t, f.applyWithDefaultTTL(newProgram(0, "hset user "+field+" v")), ":1")
+		expectedTTLs[field] = testDefaultTTLMs
+		for sortKey, ttlMs := range expectedTTLs {
+			if row := f.read(newOperation(wire.OpGet, "user", sortKey)); row.Code != wire.CodeOK || max(row.ExpiresAtMs, f.timeMs)-f.timeMs != ttlMs {
+				t.Errorf("after HSET of field=%s, sort_key=%s has result=%v, expected ttl_ms=%d", field, sortKey, row, ttlMs)
+			}
 		}
 	}
 }

@@ -92,16 +92,16 @@ func TestPartitionListingSkipsTheRowsOfALivePartition(t *testing.T) {
 
 // A page can end among a partition's dead rows or lists, and the next must neither repeat the partition nor start there again.
 func TestPartitionListingPassesManyDeadKeysOfOnePartition(t *testing.T) {
+	f := newFeedFixture(t)
+	for _, command := range []string{"rpush {t}list%05d v", "set {t}text%05d v"} {
+		f.apply(generateOperations(2*maxListingSteps, func(index int) *wire.Operation {
+			write := fmt.Sprintf(command, index)
+			return newProgram(0, write, "pexpire "+strings.Fields(write)[1]+" 1")
+		})...)
+	}
+	f.timeMs++
 	for _, live := range []string{"set {t}z v", "set {t}zzzzzzzzzzzz v", "rpush {t}zzzzzzzzzzzz v", "del {t}z"} {
-		f := newFeedFixture(t)
-		for _, command := range []string{"rpush {t}list%05d v", "set {t}text%05d v"} {
-			f.apply(generateOperations(2*maxListingSteps, func(index int) *wire.Operation {
-				write := fmt.Sprintf(command, index)
-				return newProgram(0, write, "pexpire "+strings.Fields(write)[1]+" 1")
-			})...)
-		}
-		f.timeMs++
-		f.apply(newProgram(0, live))
+		f.apply(newProgram(0, "del {t}z {t}zzzzzzzzzzzz", live))
 		keys, _ := f.listPartitions(&wire.PartitionQuery{}, 10)
 		if isDeleted := strings.HasPrefix(live, "del"); isDeleted && len(keys) > 0 || !isDeleted && !slices.Equal(keys, []string{"{t}"}) {
 			t.Errorf("after %q, partitions=%q", live, keys)

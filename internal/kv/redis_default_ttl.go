@@ -1,10 +1,9 @@
 package kv
 
 import (
-	"bytes"
-
 	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // noteExpiry precedes each store of a row or a hash header. It retains rowKey.
@@ -14,16 +13,22 @@ func (r *redisRows) noteExpiry(rowKey []byte, expiresAtMs uint64) {
 	}
 	_, sortKey := layout.SplitRowKey(rowKey)
 	key, _ := rediscmd.FindKeyOfRow(r.target.key, sortKey)
-	if count := len(r.unexpiringKeys); key != nil && (count == 0 || !bytes.Equal(r.unexpiringKeys[count-1], key)) {
-		r.unexpiringKeys = append(r.unexpiringKeys, key)
+	if key == nil {
+		return
+	}
+	switch noted := r.unexpiringKeys.AddKey(key); {
+	case isHashHeaderKey(rowKey):
+		noted.IsPersistedHash = true
+	case !wire.IsListNamespace(layout.GetNamespaceID(rowKey)):
+		noted.SortKeys = append(noted.SortKeys, sortKey)
 	}
 }
 
 // TakeUnexpiringKeys lets a rediscmd.Machine apply the request's default TTL.
-func (r *redisRows) TakeUnexpiringKeys() (keys [][]byte, expiresAtMs uint64) {
-	if len(r.unexpiringKeys) == 0 {
+func (r *redisRows) TakeUnexpiringKeys() (keys []*rediscmd.UnexpiringKey, expiresAtMs uint64) {
+	if keys = r.unexpiringKeys.Keys; len(keys) == 0 {
 		return nil, 0
 	}
-	keys, r.unexpiringKeys = r.unexpiringKeys, nil
+	r.unexpiringKeys = rediscmd.UnexpiringKeys{}
 	return keys, r.step.batch.ttlStartMs + r.step.batch.defaultTTLMs
 }

@@ -24,8 +24,8 @@ type redisRows struct {
 	// lastLarge is the row that the latest access has got, if that is large. Its value is valid until the next access, so
 	// consecutive reads of one row load it and cost its length only once.
 	lastLarge largeRow
-	// unexpiringKeys is the next result of TakeUnexpiringKeys.
-	unexpiringKeys [][]byte
+	// unexpiringKeys has the next result of TakeUnexpiringKeys.
+	unexpiringKeys rediscmd.UnexpiringKeys
 
 	// Each of these voids the program's outcome.
 	err                    error

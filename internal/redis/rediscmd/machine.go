@@ -73,7 +73,7 @@ type replicatedRows interface {
 	GetReplicatedTimeMs() uint64
 	// TakeUnexpiringKeys returns the keys of which a row was stored without an expiry time since the last call, and the time at
 	// which the namespace's default TTL ends. It returns no keys if there is no default TTL.
-	TakeUnexpiringKeys() (keys [][]byte, expiresAtMs uint64)
+	TakeUnexpiringKeys() (keys []*UnexpiringKey, expiresAtMs uint64)
 }
 
 // findWorkMeter returns the meter of rows, or else one without a limit.

@@ -76,11 +76,9 @@ func (c *changeSet) addRestoreStep(grants *wire.CacheGrants, operation *wire.Ope
 	c.keys = append(c.keys, cachelog.ShardKey)
 }
 
-func (c *changeSet) addOperation(request *wire.Request, operation *wire.Operation) {
-	partition := cachelog.NewPartitionKey(request.NamespaceId, operation.PartitionKey)
+func (c *changeSet) addOperation(namespaceID uint32, operation *wire.Operation) {
+	partition := cachelog.NewPartitionKey(namespaceID, operation.PartitionKey)
 	sortKeys, isComplete := listChangedRows(operation)
-	// The write of one field gives the default TTL to its whole Redis hash.
-	isComplete = isComplete && (request.DefaultTtlMs == 0 || operation.Type != wire.OpRedisWrite)
 	if !isComplete {
 		c.keys = append(c.keys, partition)
 	}
@@ -134,7 +132,7 @@ func (s *Service) InterceptWrite(member *replica.Replica, write *replica.Write) 
 		if operation.Type == wire.OpRestore {
 			changes.addRestoreStep(state.CacheGrants, operation)
 		} else {
-			changes.addOperation(request, operation)
+			changes.addOperation(request.NamespaceId, operation)
 		}
 	}
 	if markedPartitions == nil {

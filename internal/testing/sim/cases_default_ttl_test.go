@@ -18,17 +18,18 @@ func (s *scenario) setNamespaces(namespaces ...*wire.Namespace) {
 	s.requireNoError(err)
 }
 
-func TestDefaultTTLInvalidatesEveryCachedFieldOfAHash(t *testing.T) {
+func TestDefaultTTLEndsTheCachingOfAWrittenField(t *testing.T) {
 	runCacheScenario(t, sim.Options{}, func(t *testing.T, s cacheScenario) {
-		s.write(sim.NewRedisOperation([]byte(cachedPrefix), "hset cached old 1"))
+		s.write(sim.NewRedisOperation([]byte(cachedPrefix), "hset cached old 1 kept 1"))
 		s.setNamespaces(&wire.Namespace{Name: "default", CachedPrefixes: []string{cachedPrefix}, DefaultTtlMs: 500})
 		time.Sleep(2 * time.Second)
 		s.fill(newGet(cachedPrefix, "old"))
-		s.write(sim.NewRedisOperation([]byte(cachedPrefix), "hset cached new 2"))
+		s.write(sim.NewRedisOperation([]byte(cachedPrefix), "hset cached old 2"))
 		time.Sleep(time.Second)
 		if result, _ := s.read(newGet(cachedPrefix, "old")); result.Code != wire.CodeNotFound {
-			t.Errorf("stale read: result=%v, expected the field to have expired with its hash", result)
+			t.Errorf("stale read: result=%v, expected the field to have expired", result)
 		}
+		s.requireValue(newGet(cachedPrefix, "kept"), "1")
 	})
 }
 
