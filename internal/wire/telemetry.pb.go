@@ -146,8 +146,13 @@ type Telemetry struct {
 	Actions []*ActionCount `protobuf:"bytes,9,rep,name=actions,proto3" json:"actions,omitempty"`
 	// Admitted calls that storage did not answer in time.
 	TimedOutCallCount uint64 `protobuf:"varint,10,opt,name=timed_out_call_count,json=timedOutCallCount,proto3" json:"timed_out_call_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The tenants that were active.
+	Tenants []*TenantUsage `protobuf:"bytes,500,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// A uniform random sample of the sampled_bytes that calls have read or written.
+	ByteSamples   []*PartitionSample `protobuf:"bytes,501,rep,name=byte_samples,json=byteSamples,proto3" json:"byte_samples,omitempty"`
+	SampledBytes  uint64             `protobuf:"varint,502,opt,name=sampled_bytes,json=sampledBytes,proto3" json:"sampled_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Telemetry) Reset() {
@@ -246,6 +251,27 @@ func (x *Telemetry) GetActions() []*ActionCount {
 func (x *Telemetry) GetTimedOutCallCount() uint64 {
 	if x != nil {
 		return x.TimedOutCallCount
+	}
+	return 0
+}
+
+func (x *Telemetry) GetTenants() []*TenantUsage {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *Telemetry) GetByteSamples() []*PartitionSample {
+	if x != nil {
+		return x.ByteSamples
+	}
+	return nil
+}
+
+func (x *Telemetry) GetSampledBytes() uint64 {
+	if x != nil {
+		return x.SampledBytes
 	}
 	return 0
 }
@@ -398,8 +424,11 @@ type PartitionSample struct {
 	IsTruncated bool   `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	Hash        uint64 `protobuf:"fixed64,4,opt,name=hash,proto3" json:"hash,omitempty"`
 	// An earlier release sets neither of these. read_hash is equal for equal reads.
-	Kind          CallKind `protobuf:"varint,300,opt,name=kind,proto3,enum=kvgate.v1.CallKind" json:"kind,omitempty"`
-	ReadHash      uint64   `protobuf:"fixed64,301,opt,name=read_hash,json=readHash,proto3" json:"read_hash,omitempty"`
+	Kind     CallKind `protobuf:"varint,300,opt,name=kind,proto3,enum=kvgate.v1.CallKind" json:"kind,omitempty"`
+	ReadHash uint64   `protobuf:"fixed64,301,opt,name=read_hash,json=readHash,proto3" json:"read_hash,omitempty"`
+	// An earlier release sets neither of these. routing_hash differs from hash in a namespace with a shard key.
+	Tenant        []byte `protobuf:"bytes,500,opt,name=tenant,proto3,oneof" json:"tenant,omitempty"`
+	RoutingHash   uint64 `protobuf:"fixed64,501,opt,name=routing_hash,json=routingHash,proto3" json:"routing_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,13 +505,27 @@ func (x *PartitionSample) GetReadHash() uint64 {
 	return 0
 }
 
+func (x *PartitionSample) GetTenant() []byte {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
+}
+
+func (x *PartitionSample) GetRoutingHash() uint64 {
+	if x != nil {
+		return x.RoutingHash
+	}
+	return 0
+}
+
 var File_internal_wire_telemetry_proto protoreflect.FileDescriptor
 
 const file_internal_wire_telemetry_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/wire/telemetry.proto\x12\tkvgate.v1\"<\n" +
+	"\x1dinternal/wire/telemetry.proto\x12\tkvgate.v1\x1a\x19internal/wire/usage.proto\"<\n" +
 	"\x10TelemetryRequest\x12(\n" +
-	"\x10max_sample_count\x18\x01 \x01(\rR\x0emaxSampleCount\"\xc9\x03\n" +
+	"\x10max_sample_count\x18\x01 \x01(\rR\x0emaxSampleCount\"\xe2\x04\n" +
 	"\tTelemetry\x12\x1f\n" +
 	"\vduration_us\x18\x01 \x01(\x04R\n" +
 	"durationUs\x12\x1d\n" +
@@ -497,7 +540,10 @@ const file_internal_wire_telemetry_proto_rawDesc = "" +
 	"\x12sampled_call_count\x18\b \x01(\x04R\x10sampledCallCount\x120\n" +
 	"\aactions\x18\t \x03(\v2\x16.kvgate.v1.ActionCountR\aactions\x12/\n" +
 	"\x14timed_out_call_count\x18\n" +
-	" \x01(\x04R\x11timedOutCallCount\"\x92\x01\n" +
+	" \x01(\x04R\x11timedOutCallCount\x121\n" +
+	"\atenants\x18\xf4\x03 \x03(\v2\x16.kvgate.v1.TenantUsageR\atenants\x12>\n" +
+	"\fbyte_samples\x18\xf5\x03 \x03(\v2\x1a.kvgate.v1.PartitionSampleR\vbyteSamples\x12$\n" +
+	"\rsampled_bytes\x18\xf6\x03 \x01(\x04R\fsampledBytes\"\x92\x01\n" +
 	"\vActionCount\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12#\n" +
 	"\rstarted_count\x18\x02 \x01(\x04R\fstartedCount\x12#\n" +
@@ -508,7 +554,7 @@ const file_internal_wire_telemetry_proto_rawDesc = "" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12\x1d\n" +
 	"\n" +
 	"call_count\x18\x03 \x01(\x04R\tcallCount\x12!\n" +
-	"\fis_remainder\x18\x04 \x01(\bR\visRemainder\"\xcd\x01\n" +
+	"\fis_remainder\x18\x04 \x01(\bR\visRemainder\"\x9a\x02\n" +
 	"\x0fPartitionSample\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1d\n" +
 	"\n" +
@@ -516,7 +562,10 @@ const file_internal_wire_telemetry_proto_rawDesc = "" +
 	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12\x12\n" +
 	"\x04hash\x18\x04 \x01(\x06R\x04hash\x12(\n" +
 	"\x04kind\x18\xac\x02 \x01(\x0e2\x13.kvgate.v1.CallKindR\x04kind\x12\x1c\n" +
-	"\tread_hash\x18\xad\x02 \x01(\x06R\breadHash*p\n" +
+	"\tread_hash\x18\xad\x02 \x01(\x06R\breadHash\x12\x1c\n" +
+	"\x06tenant\x18\xf4\x03 \x01(\fH\x00R\x06tenant\x88\x01\x01\x12\"\n" +
+	"\frouting_hash\x18\xf5\x03 \x01(\x06R\vroutingHashB\t\n" +
+	"\a_tenant*p\n" +
 	"\bCallKind\x12\x13\n" +
 	"\x0fCALL_KIND_OTHER\x10\x00\x12\x1c\n" +
 	"\x18CALL_KIND_CACHEABLE_READ\x10\x01\x12\x13\n" +
@@ -544,17 +593,20 @@ var file_internal_wire_telemetry_proto_goTypes = []any{
 	(*ActionCount)(nil),      // 3: kvgate.v1.ActionCount
 	(*RefusalCount)(nil),     // 4: kvgate.v1.RefusalCount
 	(*PartitionSample)(nil),  // 5: kvgate.v1.PartitionSample
+	(*TenantUsage)(nil),      // 6: kvgate.v1.TenantUsage
 }
 var file_internal_wire_telemetry_proto_depIdxs = []int32{
 	4, // 0: kvgate.v1.Telemetry.refusals:type_name -> kvgate.v1.RefusalCount
 	5, // 1: kvgate.v1.Telemetry.partition_samples:type_name -> kvgate.v1.PartitionSample
 	3, // 2: kvgate.v1.Telemetry.actions:type_name -> kvgate.v1.ActionCount
-	0, // 3: kvgate.v1.PartitionSample.kind:type_name -> kvgate.v1.CallKind
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 3: kvgate.v1.Telemetry.tenants:type_name -> kvgate.v1.TenantUsage
+	5, // 4: kvgate.v1.Telemetry.byte_samples:type_name -> kvgate.v1.PartitionSample
+	0, // 5: kvgate.v1.PartitionSample.kind:type_name -> kvgate.v1.CallKind
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_telemetry_proto_init() }
@@ -562,6 +614,8 @@ func file_internal_wire_telemetry_proto_init() {
 	if File_internal_wire_telemetry_proto != nil {
 		return
 	}
+	file_internal_wire_usage_proto_init()
+	file_internal_wire_telemetry_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -49,6 +49,7 @@ func (m *Telemetry) CloneVT() *Telemetry {
 	r.QueueDelayUs = m.QueueDelayUs
 	r.SampledCallCount = m.SampledCallCount
 	r.TimedOutCallCount = m.TimedOutCallCount
+	r.SampledBytes = m.SampledBytes
 	if rhs := m.LatencyCounts; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -74,6 +75,20 @@ func (m *Telemetry) CloneVT() *Telemetry {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Actions = tmpContainer
+	}
+	if rhs := m.Tenants; rhs != nil {
+		tmpContainer := make([]*TenantUsage, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Tenants = tmpContainer
+	}
+	if rhs := m.ByteSamples; rhs != nil {
+		tmpContainer := make([]*PartitionSample, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ByteSamples = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -144,10 +159,16 @@ func (m *PartitionSample) CloneVT() *PartitionSample {
 	r.Hash = m.Hash
 	r.Kind = m.Kind
 	r.ReadHash = m.ReadHash
+	r.RoutingHash = m.RoutingHash
 	if rhs := m.KeyPrefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.KeyPrefix = tmpBytes
+	}
+	if rhs := m.Tenant; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Tenant = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -263,6 +284,43 @@ func (this *Telemetry) EqualVT(that *Telemetry) bool {
 	if this.TimedOutCallCount != that.TimedOutCallCount {
 		return false
 	}
+	if len(this.Tenants) != len(that.Tenants) {
+		return false
+	}
+	for i, vx := range this.Tenants {
+		vy := that.Tenants[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TenantUsage{}
+			}
+			if q == nil {
+				q = &TenantUsage{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.ByteSamples) != len(that.ByteSamples) {
+		return false
+	}
+	for i, vx := range this.ByteSamples {
+		vy := that.ByteSamples[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &PartitionSample{}
+			}
+			if q == nil {
+				q = &PartitionSample{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.SampledBytes != that.SampledBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -353,6 +411,12 @@ func (this *PartitionSample) EqualVT(that *PartitionSample) bool {
 	if this.ReadHash != that.ReadHash {
 		return false
 	}
+	if p, q := this.Tenant, that.Tenant; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
+		return false
+	}
+	if this.RoutingHash != that.RoutingHash {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -430,6 +494,41 @@ func (m *Telemetry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SampledBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SampledBytes))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xb0
+	}
+	if len(m.ByteSamples) > 0 {
+		for iNdEx := len(m.ByteSamples) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ByteSamples[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1f
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
+	if len(m.Tenants) > 0 {
+		for iNdEx := len(m.Tenants) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Tenants[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1f
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if m.TimedOutCallCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimedOutCallCount))
@@ -672,6 +771,23 @@ func (m *PartitionSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RoutingHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RoutingHash))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa9
+	}
+	if m.Tenant != nil {
+		i -= len(m.Tenant)
+		copy(dAtA[i:], m.Tenant)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tenant)))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.ReadHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReadHash))
@@ -782,6 +898,21 @@ func (m *Telemetry) SizeVT() (n int) {
 	if m.TimedOutCallCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimedOutCallCount))
 	}
+	if len(m.Tenants) > 0 {
+		for _, e := range m.Tenants {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ByteSamples) > 0 {
+		for _, e := range m.ByteSamples {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.SampledBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SampledBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -857,6 +988,13 @@ func (m *PartitionSample) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Kind))
 	}
 	if m.ReadHash != 0 {
+		n += 10
+	}
+	if m.Tenant != nil {
+		l = len(m.Tenant)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RoutingHash != 0 {
 		n += 10
 	}
 	n += len(m.unknownFields)
@@ -1250,6 +1388,93 @@ func (m *Telemetry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimedOutCallCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 500:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenants", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tenants = append(m.Tenants, &TenantUsage{})
+			if err := m.Tenants[len(m.Tenants)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 501:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByteSamples", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ByteSamples = append(m.ByteSamples, &PartitionSample{})
+			if err := m.ByteSamples[len(m.ByteSamples)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 502:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SampledBytes", wireType)
+			}
+			m.SampledBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SampledBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1729,6 +1954,50 @@ func (m *PartitionSample) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReadHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 500:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenant", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tenant = append(m.Tenant[:0], dAtA[iNdEx:postIndex]...)
+			if m.Tenant == nil {
+				m.Tenant = []byte{}
+			}
+			iNdEx = postIndex
+		case 501:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoutingHash", wireType)
+			}
+			m.RoutingHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RoutingHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2138,6 +2407,93 @@ func (m *Telemetry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimedOutCallCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 500:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenants", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tenants = append(m.Tenants, &TenantUsage{})
+			if err := m.Tenants[len(m.Tenants)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 501:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByteSamples", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ByteSamples = append(m.ByteSamples, &PartitionSample{})
+			if err := m.ByteSamples[len(m.ByteSamples)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 502:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SampledBytes", wireType)
+			}
+			m.SampledBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SampledBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2615,6 +2971,47 @@ func (m *PartitionSample) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ReadHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 500:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tenant", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tenant = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 501:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoutingHash", wireType)
+			}
+			m.RoutingHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RoutingHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
