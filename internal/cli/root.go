@@ -80,8 +80,8 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 	addGroup("Servers:", newDevCommand(), newStorageCommand(), newGatewayCommand(), newSidecarCommand())
 	addGroup("Data:", newGetCommand(), newPutCommand(), newAppendCommand(), newDeleteCommand(), newScanCommand(),
 		newPartitionsCommand(), newIncrementCommand(), newSetTTLCommand(), newLookupCommand())
-	addGroup("Administration:", newInitCommand(), newStatusCommand(), newProbeCommand(), newDashboardCommand(), newNodeCommand(),
-		newShardCommand(), newCredentialsCommand(), newTokenCommand(), newConfigCommand(), newNamespaceCommand())
+	addGroup("Administration:", newInitCommand(), newStatusCommand(), newProbeCommand(), newDashboardCommand(), newUsageCommand(),
+		newNodeCommand(), newShardCommand(), newCredentialsCommand(), newTokenCommand(), newConfigCommand(), newNamespaceCommand())
 	addGroup("Backup and bulk transfer:", newBackupCommand(), newRestoreCommand(), newImportCommand(), newImportRedisCommand(),
 		newExportCommand(), newChangesCommand(), newCompareCommand(), newCompareRedisCommand())
 	root.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {

@@ -1,7 +1,6 @@
 package dashboard
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -37,7 +36,7 @@ func TestOnlySharedReadMostlyPrefixesAreSuggested(t *testing.T) {
 		var reports []*wire.Telemetry
 		for index := range recorders {
 			recorder := &recorders[index]
-			recorder.IsCached = func(_ string, partitionKey []byte) bool { return bytes.HasPrefix(partitionKey, []byte("declared")) }
+			recorder.FindNamespace = func(string) *wire.Namespace { return &wire.Namespace{CachedPrefixes: []string{"declared"}} }
 			reports = append(reports, recorder.Report(now, 0, telemetry.MaxSampleCount))
 			for range 100 {
 				recorder.RecordArrival(now, newRequest(), 11, 0)

@@ -29,6 +29,7 @@ type collection struct {
 	config  Config
 	pool    *transport.Pool
 	cluster atomic.Pointer[clusterState]
+	stored  atomic.Pointer[storedSummary]
 	// addresses are the gateways of the previous round, sorted.
 	addresses []string
 }
@@ -50,6 +51,10 @@ func runCollection(ctx context.Context, config Config, publish func([]byte)) {
 	var statusLoop sync.WaitGroup
 	defer statusLoop.Wait()
 	statusLoop.Go(func() { runPeriodically(ctx, statusInterval, func(time.Time) { c.updateStatus(ctx) }) })
+	statusLoop.Go(func() {
+		c.updateStoredBytes(ctx)
+		runPeriodically(ctx, storedBytesInterval, func(time.Time) { c.updateStoredBytes(ctx) })
+	})
 
 	// The first request only makes the gateways record.
 	c.fetchReports(ctx, c.cluster.Load().status.GetGatewayAddresses())
@@ -58,8 +63,10 @@ func runCollection(ctx context.Context, config Config, publish func([]byte)) {
 		cluster := c.cluster.Load()
 		reports := c.fetchReports(ctx, cluster.status.GetGatewayAddresses())
 		recent.addRound(reports)
+		next := newSnapshot(now, cluster, reports, &recent)
+		next.Stored = c.stored.Load()
 		// A snapshot has no value that JSON cannot encode.
-		if encoded, err := json.Marshal(newSnapshot(now, cluster, reports, &recent)); err == nil && ctx.Err() == nil {
+		if encoded, err := json.Marshal(next); err == nil && ctx.Err() == nil {
 			publish(encoded)
 		}
 	})

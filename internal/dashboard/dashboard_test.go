@@ -168,7 +168,7 @@ func TestTruncatedTextKeyStaysText(t *testing.T) {
 		recent.addRound([]*wire.Telemetry{{
 			DurationUs: 1e6, SampledCallCount: 100, PartitionSamples: slices.Repeat([]*wire.PartitionSample{sample}, minHotPartitionCount),
 		}})
-		if key := recent.listHotPartitions(nil)[0].Key; key != testCase.expected {
+		if key := recent.listHotPartitions(nil, false)[0].Key; key != testCase.expected {
 			t.Errorf("prefix=%q is shown as %q, expected %q", testCase.prefix, key, testCase.expected)
 		}
 	}

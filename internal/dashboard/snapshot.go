@@ -31,6 +31,11 @@ type snapshot struct {
 	StatusTimeMs  int64             `json:"status_time_ms"`
 	Actions       []tenantActions   `json:"actions"`
 	CachePrefixes []suggestedPrefix `json:"cache_prefixes"`
+	// PartitionsByBytes is ranked by bytes, and Partitions by calls.
+	PartitionsByBytes []hotPartition `json:"partitions_by_bytes"`
+	Tenants           []tenantRow    `json:"tenants"`
+	// Stored is nil until the storage nodes have answered.
+	Stored *storedSummary `json:"stored"`
 }
 
 // gatewayColumns has parallel slices, which take a third of the bytes of one object per gateway.
@@ -43,8 +48,8 @@ type gatewayColumns struct {
 func newSnapshot(now time.Time, cluster *clusterState, reports []*wire.Telemetry, recent *recentTraffic) *snapshot {
 	s := &snapshot{
 		TimeMs: now.UnixMilli(), Cluster: cluster.summary, StatusError: cluster.failure, StatusTimeMs: cluster.fetchedAtMs,
-		Actions: recent.listActions(), Refusals: recent.listRefusals(), Partitions: recent.listHotPartitions(cluster.status),
-		CachePrefixes: recent.suggestPrefixes(),
+		Actions: recent.listActions(), Refusals: recent.listRefusals(), Partitions: recent.listHotPartitions(cluster.status, false),
+		CachePrefixes: recent.suggestPrefixes(), PartitionsByBytes: recent.listHotPartitions(cluster.status, true), Tenants: recent.listTenants(),
 		Gateways: gatewayColumns{
 			Addresses:   append([]string{}, cluster.status.GetGatewayAddresses()...),
 			Concurrency: make([]float64, len(reports)), QueueDelayMs: make([]float64, len(reports)),
@@ -66,11 +71,14 @@ func newSnapshot(now time.Time, cluster *clusterState, reports []*wire.Telemetry
 		}
 		latencies.Merge(report.LatencyCounts)
 	}
-	findQuantileMs := func(quantile float64) float64 {
-		return roundToHundredths(latencies.FindQuantile(quantile).Seconds() * 1000)
-	}
-	s.P50Ms, s.P99Ms, s.P999Ms = findQuantileMs(0.5), findQuantileMs(0.99), findQuantileMs(0.999)
+	s.P50Ms = findQuantileMs(&latencies, 0.5)
+	s.P99Ms = findQuantileMs(&latencies, 0.99)
+	s.P999Ms = findQuantileMs(&latencies, 0.999)
 	return s
+}
+
+func findQuantileMs(latencies *telemetry.Histogram, quantile float64) float64 {
+	return roundToHundredths(latencies.FindQuantile(quantile).Seconds() * 1000)
 }
 
 // computeRate returns count per second of the report's window.

@@ -251,7 +251,7 @@ func (e *execution) finish(now time.Time) {
 	e.resources.reservation.Release()
 	g.concurrency.RecordCompletion(e.callCount, now.Sub(e.receivedAt)+e.schedulerDelay)
 	results := e.results[:len(e.request.Operations)]
-	g.countCompletion(e.callCount, now.Sub(e.receivedAt), results)
+	g.countCompletion(e.request, e.callCount, now.Sub(e.receivedAt), results)
 	g.unavailable.RecordFrame(now, countUnavailable(results), len(results))
 	response := &wire.Response{Results: results, Load: e.buildLoad(now)}
 	e.span.End(response, e.getQueueDelay(e.startedAt))

@@ -156,9 +156,7 @@ func New(config Config) (*Gateway, error) {
 	g.startedAt, g.hotPartitions.policy = time.Now(), config.Reads.HotPartitions
 	g.view.Store(newView(&membership{}, topology.NewRoutingTable()))
 	g.cache = rowcache.New(cmp.Or(config.CacheBytes, DefaultCacheBytes))
-	g.telemetry.IsCached = func(namespace string, partitionKey []byte) bool {
-		return g.view.Load().settings.namespaces[namespace].IsCached(partitionKey)
-	}
+	g.telemetry.FindNamespace = func(name string) *wire.Namespace { return g.view.Load().settings.namespaces[name] }
 	g.metrics = newMetrics(g)
 	if err := g.metrics.register(config.Registerer); err != nil {
 		return nil, err
@@ -169,6 +167,7 @@ func New(config Config) (*Gateway, error) {
 	g.startGoroutine(g.watchGateways)
 	g.startGoroutine(g.rerouteOnViewChange)
 	g.startGoroutine(g.runProber)
+	g.startGoroutine(g.runUsageReports)
 	g.startGoroutine(func() { g.scheduler.Run(g.ctx) })
 	return g, nil
 }
@@ -204,6 +203,8 @@ func (g *Gateway) Handle(call *transport.Call) {
 		g.handleWatchGateways(call)
 	case wire.Method_METHOD_TELEMETRY:
 		g.handleTelemetry(call)
+	case wire.Method_METHOD_READ_USAGE:
+		call.Reply(g.buildUsageReport())
 	default:
 		call.Fail(fmt.Errorf("method=%s is not served by a gateway", call.Method))
 	}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -37,7 +36,6 @@ type metrics struct {
 	resends                           prometheus.Counter
 	latency, queueWait                prometheus.Histogram
 	unansweredReads, unansweredWrites prometheus.Counter
-	tenantRefusals                    *prometheus.CounterVec
 	refusals                          map[string]prometheus.Counter
 	quorumReads                       [len(readplan.SourceNames)]struct{ served, unproven prometheus.Counter }
 	cacheReads                        [len(cacheOutcomeNames)]prometheus.Counter
@@ -73,10 +71,6 @@ func newMetrics(g *Gateway) *metrics {
 	}, []string{"code"})
 	m.unansweredReads = unanswered.WithLabelValues(wire.CodeDeadlineExceeded.Name())
 	m.unansweredWrites = unanswered.WithLabelValues(wire.CodeOutcomeUnknown.Name())
-	m.tenantRefusals = prometheus.NewCounterVec(prometheus.CounterOpts{
-		Name: prefix + "tenant_refused_calls_total", Help: "Calls refused, by configured tenant. The label is empty for every other tenant.",
-	}, []string{"tenant"})
-	m.tenantRefusals.WithLabelValues("")
 	refusals := prometheus.NewCounterVec(prometheus.CounterOpts{Name: prefix + "refused_calls_total", Help: "Calls refused, by cause."}, []string{"cause"})
 	for _, cause := range []string{
 		quota.CauseCallLimit, quota.CauseByteLimit, quota.CauseTenantLimit, quota.CauseLookupRate, causeDeadline, causeOverload,
@@ -90,7 +84,7 @@ func newMetrics(g *Gateway) *metrics {
 	for kind, source := range readplan.SourceNames {
 		m.quorumReads[kind].served, m.quorumReads[kind].unproven = quorumReads.WithLabelValues(source, "served"), quorumReads.WithLabelValues(source, "unproven")
 	}
-	m.collectors = append(m.collectors, quorumReads, m.latency, m.queueWait, unanswered, m.tenantRefusals, refusals)
+	m.collectors = append(m.collectors, quorumReads, m.latency, m.queueWait, unanswered, &g.telemetry.Tenants, refusals)
 	addGauge("outstanding_calls", "Calls admitted and not yet answered.", func() float64 { return float64(g.limiter.OutstandingCalls()) })
 	addGauge("queue_delay_seconds", "Recent wait of a request before the gateway began to work on it.", func() float64 {
 		return g.admission.GetDelay(time.Now(), admission.Queue).Seconds()
@@ -152,10 +146,10 @@ func (g *Gateway) countArrival(now time.Time, request *wire.Request, callCount i
 	}
 }
 
-func (g *Gateway) countCompletion(callCount int, latency time.Duration, results []*wire.Result) {
+func (g *Gateway) countCompletion(request *wire.Request, callCount int, latency time.Duration, results []*wire.Result) {
 	g.metrics.callSeconds.Add(float64(callCount) * latency.Seconds())
 	g.metrics.latency.Observe(latency.Seconds())
-	g.telemetry.RecordCompletion(callCount, latency)
+	g.telemetry.RecordCompletion(request, results, callCount, latency)
 	var readCount, writeCount float64
 	for _, result := range results {
 		switch result.Code {
@@ -176,20 +170,12 @@ func (e *execution) countRefusals(cause string, callCount int) {
 	e.gateway.countRefusals(e.request.Tenant, cause, callCount)
 }
 
-// countRefusals labels only configured tenants by name, because clients choose the other names.
 func (g *Gateway) countRefusals(tenant, cause string, callCount int) {
 	if callCount == 0 {
 		return
 	}
 	g.metrics.refusals[cause].Add(float64(callCount))
 	g.telemetry.RecordRefusal(tenant, cause, callCount)
-	if _, isConfigured := g.view.Load().settings.tenantWeights[tenant]; !isConfigured {
-		tenant = ""
-	}
-	// The label would otherwise retain the request's payload. An error means that it is not UTF-8.
-	if counter, err := g.metrics.tenantRefusals.GetMetricWithLabelValues(strings.Clone(tenant)); err == nil {
-		counter.Add(float64(callCount))
-	}
 }
 
 func (g *Gateway) handleTelemetry(call *transport.Call) {

@@ -8,13 +8,11 @@ import (
 // settings is the parsed form of one wire.ClusterConfig. It is immutable. A request reads one
 // revision through the view, and never waits for the next one to be parsed.
 type settings struct {
-	config     *wire.ClusterConfig
-	revision   uint64
-	namespaces map[string]*wire.Namespace
-	// tenantWeights has every configured tenant.
-	tenantWeights map[string]uint32
-	connections   *wire.ConnectionCaps
-	origins       originTable
+	config      *wire.ClusterConfig
+	revision    uint64
+	namespaces  map[string]*wire.Namespace
+	connections *wire.ConnectionCaps
+	origins     originTable
 }
 
 // ConnectionCaps returns the configured caps of client connections. It may be nil.
@@ -54,7 +52,7 @@ func (g *Gateway) parseSettings(config *wire.ClusterConfig) settings {
 		quotas[tenant.Name] = quota.Quota{MaxCallsPerSecond: tenant.MaxCallsPerSecond, MaxOutstandingCalls: tenant.MaxOutstandingCalls}
 	}
 	g.limiter.SetTenants(quotas)
-	parsed.tenantWeights = weights
+	g.telemetry.Tenants.SetListedTenants(config)
 	g.admission.SetTenantWeights(weights)
 	// No request would ask for the invalidations of the rows that are no longer declared.
 	if !config.BuildCacheGrants().Covers(g.view.Load().settings.config.BuildCacheGrants()) {

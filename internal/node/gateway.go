@@ -158,6 +158,9 @@ func (g *Gateway) Shutdown(ctx context.Context) error {
 	}
 	err := g.server.Shutdown(ctx)
 	drain.Wait()
+	if err == nil && httpErr == nil {
+		g.gateway.ReportFinalUsage(ctx)
+	}
 	return errors.Join(err, httpErr, g.Close())
 }
 

@@ -58,6 +58,7 @@ var allowedMethods = map[Role]map[Role][]wire.Method{
 			wire.Method_METHOD_WATCH_CLUSTER_STATE,
 			wire.Method_METHOD_WATCH_LEADERSHIP,
 			wire.Method_METHOD_PROBE_STORAGE,
+			wire.Method_METHOD_REPORT_USAGE,
 			wire.Method_METHOD_CLUSTER_STATUS,
 		},
 		RoleAdmin: {
@@ -69,17 +70,18 @@ var allowedMethods = map[Role]map[Role][]wire.Method{
 			wire.Method_METHOD_CLUSTER_ADMIN,
 			wire.Method_METHOD_CLUSTER_STATUS,
 			wire.Method_METHOD_TELEMETRY,
+			wire.Method_METHOD_READ_USAGE,
 			wire.Method_METHOD_OPEN_RANGE,
 			wire.Method_METHOD_READ_RANGE,
 			wire.Method_METHOD_RESTORE,
 			wire.Method_METHOD_READ_CHANGE_LOG,
 		},
-		RoleMonitor: {wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_TELEMETRY},
+		RoleMonitor: {wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_TELEMETRY, wire.Method_METHOD_READ_USAGE},
 	},
 	RoleGateway: {
 		RoleAdmin: append(slices.Clone(tokenMethods), wire.Method_METHOD_WATCH_CLUSTER_STATE, wire.Method_METHOD_PUSH_CLUSTER_STATE,
-			wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_TELEMETRY),
-		RoleMonitor: {wire.Method_METHOD_PROBE, wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_TELEMETRY},
+			wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_TELEMETRY, wire.Method_METHOD_READ_USAGE),
+		RoleMonitor: {wire.Method_METHOD_PROBE, wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_TELEMETRY, wire.Method_METHOD_READ_USAGE},
 	},
 }
 

@@ -135,7 +135,7 @@ func (m *metrics) register(n *Node) {
 	m.collectors = append(m.collectors, prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "kvgate_storage_queue_delay_seconds", Help: "Recent wait of a request for a worker."},
 		func() float64 { return n.admission.GetDelay(time.Now(), admission.Queue).Seconds() }))
-	m.collectors = append(m.collectors, backupCollector{n})
+	m.collectors = append(m.collectors, backupCollector{n}, storedBytesCollector{n})
 	m.registerer.MustRegister(m.collectors...)
 }
 

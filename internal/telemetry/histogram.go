@@ -19,9 +19,17 @@ type Histogram struct {
 	counts [bucketCount]uint32
 }
 
-func (h *Histogram) observe(latency time.Duration) {
+func findBucket(latency time.Duration) int {
 	index := int(math.Ceil(bucketsPerDoubling * math.Log2(float64(max(latency, firstBound))/float64(firstBound))))
-	h.counts[min(index, bucketCount-1)]++
+	return min(index, bucketCount-1)
+}
+
+func getBucketBound(index int) time.Duration {
+	return time.Duration(float64(firstBound) * math.Exp2(float64(index)/bucketsPerDoubling))
+}
+
+func (h *Histogram) observe(latency time.Duration) {
+	h.counts[findBucket(latency)]++
 }
 
 func (h *Histogram) listCounts() []uint32 {
@@ -39,6 +47,11 @@ func (h *Histogram) Merge(counts []uint32) {
 	}
 }
 
+// Add adds the counts of other.
+func (h *Histogram) Add(other *Histogram) {
+	h.Merge(other.counts[:])
+}
+
 // FindQuantile returns an upper bound of the quantile, at most 19% above it, or 0 if h is empty.
 func (h *Histogram) FindQuantile(quantile float64) time.Duration {
 	var totalCount, cumulativeCount float64
@@ -47,7 +60,7 @@ func (h *Histogram) FindQuantile(quantile float64) time.Duration {
 	}
 	for index, count := range h.counts {
 		if cumulativeCount += float64(count); count > 0 && cumulativeCount >= quantile*totalCount {
-			return time.Duration(float64(firstBound) * math.Exp2(float64(index)/bucketsPerDoubling))
+			return getBucketBound(index)
 		}
 	}
 	return 0

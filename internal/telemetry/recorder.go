@@ -1,8 +1,8 @@
-// Package telemetry summarizes a gateway's traffic for the dashboard, in windows of about a second.
+// Package telemetry counts a gateway's traffic by tenant, and summarizes it for the dashboard in windows of about a second.
 //
 // Invariants:
-//   - A Recorder records only for recordingLease after a Report. At other times each method costs one
-//     atomic load.
+//   - A Recorder records windows only for recordingLease after a Report. At other times it takes no lock
+//     and does not allocate, except at a tenant's first call.
 //   - Its memory and its reports are bounded, whatever the number of tenants and partitions.
 //   - Reading a window does not consume it, so several dashboards can watch one gateway.
 //   - It does no I/O and has no goroutine or timer.
@@ -33,8 +33,10 @@ const (
 
 // Recorder is safe for concurrent use. Its zero value is ready and does not record.
 type Recorder struct {
-	// IsCached, if set, reports whether the partition has a cached prefix. It must not change once the Recorder is in use.
-	IsCached func(namespace string, partitionKey []byte) bool
+	// FindNamespace, if set, returns the namespace with name, or nil. It must not change once the Recorder is in use.
+	FindNamespace func(name string) *wire.Namespace
+	// Tenants counts whether or not the Recorder records.
+	Tenants TenantMeters
 
 	isRecording atomic.Bool
 
@@ -54,8 +56,10 @@ type window struct {
 	queueDelay, callTime    time.Duration
 	latencies               Histogram
 	refusals                map[refusalKey]*wire.RefusalCount
-	partitions              reservoir
-	actions                 actionCounts
+	partitions, bytes       reservoir
+	// tenants is from startedAt.
+	tenants tenantReadings
+	actions actionCounts
 }
 
 type refusalKey struct {
@@ -66,6 +70,7 @@ type refusalKey struct {
 // RecordArrival counts a request of callCount calls. request has no operations if it was refused
 // before they were decoded.
 func (r *Recorder) RecordArrival(now time.Time, request *wire.Request, callCount int, queueDelay time.Duration) {
+	r.Tenants.getMeter(request.Tenant).callCount.Add(uint64(callCount))
 	if !r.isRecording.Load() {
 		return
 	}
@@ -75,12 +80,19 @@ func (r *Recorder) RecordArrival(now time.Time, request *wire.Request, callCount
 		r.current.requestCount++
 		r.current.callCount += callCount
 		r.current.queueDelay += queueDelay
-		r.current.partitions.sampleOperations(request, r.IsCached)
+		r.current.partitions.sampleCalls(request, r.FindNamespace)
 	}
 }
 
-// RecordCompletion counts the end of an admitted request.
-func (r *Recorder) RecordCompletion(callCount int, latency time.Duration) {
+// RecordCompletion counts the end of an admitted request, with one result for each of its operations.
+func (r *Recorder) RecordCompletion(request *wire.Request, results []*wire.Result, callCount int, latency time.Duration) {
+	var readBytes, writtenBytes int
+	for index, result := range results {
+		callReadBytes, callWrittenBytes := measureCall(request.Operations[index], result)
+		readBytes += callReadBytes
+		writtenBytes += callWrittenBytes
+	}
+	r.Tenants.getMeter(request.Tenant).recordCompletion(latency, readBytes, writtenBytes)
 	if !r.isRecording.Load() {
 		return
 	}
@@ -89,6 +101,7 @@ func (r *Recorder) RecordCompletion(callCount int, latency time.Duration) {
 	if r.current != nil {
 		r.current.callTime += time.Duration(callCount) * latency
 		r.current.latencies.observe(latency)
+		r.current.bytes.sampleBytes(request, results, readBytes+writtenBytes, r.FindNamespace)
 	}
 }
 
@@ -106,6 +119,7 @@ func (r *Recorder) RecordTimeouts(callCount int) {
 
 // RecordRefusal counts refused calls. cause must be one of a fixed set.
 func (r *Recorder) RecordRefusal(tenant, cause string, callCount int) {
+	r.Tenants.getMeter(tenant).refusedCallCount.Add(uint64(callCount))
 	if !r.isRecording.Load() {
 		return
 	}
@@ -129,10 +143,11 @@ func (r *Recorder) Report(now time.Time, outstandingCalls, maxSampleCount int) *
 	r.expireLocked(now)
 	r.expiresAt = now.Add(recordingLease)
 	if r.current == nil {
-		r.current, r.previous = newWindow(now, outstandingCalls), &wire.Telemetry{}
+		r.current, r.previous = r.newWindow(now, outstandingCalls), &wire.Telemetry{}
 		r.isRecording.Store(true)
 	} else if now.Sub(r.current.startedAt) >= minWindow {
-		r.current, r.previous = newWindow(now, outstandingCalls), r.current.summarize(now)
+		next := r.newWindow(now, outstandingCalls)
+		r.current, r.previous = next, r.current.summarize(now, next.tenants)
 	}
 	previous := r.previous
 	return &wire.Telemetry{
@@ -140,6 +155,8 @@ func (r *Recorder) Report(now time.Time, outstandingCalls, maxSampleCount int) *
 		QueueDelayUs: previous.QueueDelayUs, LatencyCounts: previous.LatencyCounts, Refusals: previous.Refusals,
 		PartitionSamples: previous.PartitionSamples[:min(len(previous.PartitionSamples), maxSampleCount)],
 		SampledCallCount: previous.SampledCallCount, Actions: previous.Actions, TimedOutCallCount: previous.TimedOutCallCount,
+		ByteSamples: previous.ByteSamples[:min(len(previous.ByteSamples), maxSampleCount)], SampledBytes: previous.SampledBytes,
+		Tenants: previous.Tenants,
 	}
 }
 
@@ -150,11 +167,13 @@ func (r *Recorder) expireLocked(now time.Time) {
 	}
 }
 
-func newWindow(now time.Time, outstandingCalls int) *window {
-	return &window{startedAt: now, initialCallCount: outstandingCalls, refusals: map[refusalKey]*wire.RefusalCount{}}
+func (r *Recorder) newWindow(now time.Time, outstandingCalls int) *window {
+	return &window{
+		startedAt: now, initialCallCount: outstandingCalls, refusals: map[refusalKey]*wire.RefusalCount{}, tenants: r.Tenants.readMeters(),
+	}
 }
 
-func (w *window) summarize(now time.Time) *wire.Telemetry {
+func (w *window) summarize(now time.Time, tenants tenantReadings) *wire.Telemetry {
 	// A gateway whose storage is stalled would otherwise look idle.
 	if w.callTime == 0 {
 		w.callTime = time.Duration(w.initialCallCount) * now.Sub(w.startedAt)
@@ -168,7 +187,10 @@ func (w *window) summarize(now time.Time) *wire.Telemetry {
 		Refusals:          listLargestRefusals(w.refusals),
 		PartitionSamples:  w.partitions.shuffleSamples(),
 		Actions:           w.actions.listLargestCounts(),
-		SampledCallCount:  uint64(w.partitions.callCount),
+		SampledCallCount:  uint64(w.partitions.unitCount),
+		ByteSamples:       w.bytes.shuffleSamples(),
+		SampledBytes:      uint64(w.bytes.unitCount),
+		Tenants:           tenants.listChanges(w.tenants),
 		TimedOutCallCount: uint64(w.timedOutCallCount),
 	}
 }

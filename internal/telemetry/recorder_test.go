@@ -2,6 +2,7 @@ package telemetry
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -30,7 +31,7 @@ func TestRecorderRecordsOnlyWhileItIsRead(t *testing.T) {
 	recordRequest := func(now time.Time) {
 		recorder.RecordArrival(now, request, 10, 2*time.Millisecond)
 		recorder.RecordRefusal("chat", "overload", 1)
-		recorder.RecordCompletion(10, 5*time.Millisecond)
+		recorder.RecordCompletion(request, nil, 10, 5*time.Millisecond)
 	}
 	if count := testing.AllocsPerRun(10, func() { recordRequest(startTime) }); count != 0 {
 		t.Errorf("an unread recorder takes %v allocations, expected 0", count)
@@ -124,13 +125,14 @@ func BenchmarkRecordRequest(b *testing.B) {
 	for _, isRead := range []bool{false, true} {
 		b.Run(fmt.Sprintf("read=%t", isRead), func(b *testing.B) {
 			recorder, request, now := &Recorder{}, newRequest("user:42", 100), startTime
+			results := slices.Repeat([]*wire.Result{{Value: make([]byte, 200)}}, 100)
 			for index := 0; b.Loop(); index++ {
 				if isRead && index%1000 == 0 {
 					now = now.Add(time.Second)
 					recorder.Report(now, 0, MaxSampleCount)
 				}
 				recorder.RecordArrival(now, request, 100, time.Millisecond)
-				recorder.RecordCompletion(100, time.Millisecond)
+				recorder.RecordCompletion(request, results, 100, time.Millisecond)
 			}
 		})
 	}

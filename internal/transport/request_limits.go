@@ -11,7 +11,7 @@ func getMessageLimit(h header, connectionLimitBytes int) int {
 		switch h.method {
 		case wire.Method_METHOD_PROBE, wire.Method_METHOD_WATCH_GATEWAYS, wire.Method_METHOD_WATCH_CLUSTER_STATE,
 			wire.Method_METHOD_WATCH_LEADERSHIP, wire.Method_METHOD_CLUSTER_STATUS, wire.Method_METHOD_TELEMETRY,
-			wire.Method_METHOD_WAIT_FOR_CHANGE:
+			wire.Method_METHOD_WAIT_FOR_CHANGE, wire.Method_METHOD_READ_USAGE:
 			return min(maxPollBytes, connectionLimitBytes)
 		}
 	}

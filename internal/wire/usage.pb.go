@@ -217,10 +217,12 @@ func (x *GatewayUsage) GetAgeMs() uint64 {
 }
 
 type UsageRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// A storage node returns only its StoredBytes, and measures nothing first.
+	IsStoredBytesOnly bool `protobuf:"varint,2,opt,name=is_stored_bytes_only,json=isStoredBytesOnly,proto3" json:"is_stored_bytes_only,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *UsageRequest) Reset() {
@@ -258,6 +260,13 @@ func (x *UsageRequest) GetClusterId() uint64 {
 		return x.ClusterId
 	}
 	return 0
+}
+
+func (x *UsageRequest) GetIsStoredBytesOnly() bool {
+	if x != nil {
+		return x.IsStoredBytesOnly
+	}
+	return false
 }
 
 // NodeUsage is a storage node's answer to a UsageRequest.
@@ -480,10 +489,11 @@ const file_internal_wire_usage_proto_rawDesc = "" +
 	"\tuptime_us\x18\x04 \x01(\x04R\buptimeUs\x12\x19\n" +
 	"\bis_final\x18\x05 \x01(\bR\aisFinal\x120\n" +
 	"\atenants\x18\x06 \x03(\v2\x16.kvgate.v1.TenantUsageR\atenants\x12\x15\n" +
-	"\x06age_ms\x18\a \x01(\x04R\x05ageMs\"-\n" +
+	"\x06age_ms\x18\a \x01(\x04R\x05ageMs\"^\n" +
 	"\fUsageRequest\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\x06R\tclusterId\"\x8f\x01\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12/\n" +
+	"\x14is_stored_bytes_only\x18\x02 \x01(\bR\x11isStoredBytesOnly\"\x8f\x01\n" +
 	"\tNodeUsage\x12\x1d\n" +
 	"\n" +
 	"history_ms\x18\x01 \x01(\x04R\thistoryMs\x123\n" +

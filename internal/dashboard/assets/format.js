@@ -25,6 +25,14 @@ export function formatPercent(fraction) {
   return Number.isNaN(fraction) ? "–" : `${short.format(Math.round(fraction * 10_000) / 100)}%`;
 }
 
+const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
+
+/** @param {number} bytes */
+export function formatBytes(bytes) {
+  const exponent = Math.min(Math.floor(Math.log2(Math.max(bytes, 1)) / 10), BYTE_UNITS.length - 1);
+  return `${short.format(bytes / 1024 ** exponent)} ${BYTE_UNITS[exponent]}`;
+}
+
 /** @param {number} bytes */
 export function formatGibibytes(bytes) {
   return `${short.format(bytes / 2 ** 30)} GiB`;

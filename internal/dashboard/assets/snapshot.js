@@ -17,12 +17,18 @@
  * @property {number} status_time_ms
  * @property {TenantActions[]} actions
  * @property {SuggestedPrefix[]} cache_prefixes
+ * @property {HotPartition[]} partitions_by_bytes
+ * @property {TenantRow[]} tenants
+ * @property {{gap: string, age_ms: number, namespaces: {namespace: string, stored_bytes: number}[]} | null} stored
  *
  * @typedef {{tenant: string, is_remainder: boolean, per_second: number, causes: Record<string, number>}} TenantRefusals
  * @typedef {{tenant: string, is_remainder: boolean, started_per_second: number,
  *   refused_per_second: number}} TenantActions
- * @typedef {{namespace: string, key: string, is_truncated: boolean, calls_per_second: number, share: number,
- *   shard_id: number, leader: string}} HotPartition
+ * @typedef {{tenant: string, is_remainder: boolean, calls_per_second: number, refused_per_second: number,
+ *   read_bytes_per_second: number, written_bytes_per_second: number, p50_ms: number, p99_ms: number}} TenantRow
+ * @typedef {{namespace: string, key: string, is_truncated: boolean, tenant: string | null, tenant_share: number,
+ *   calls_per_second?: number, bytes_per_second?: number, share: number, shard_id: number,
+ *   leader: string}} HotPartition
  * @typedef {{namespace: string, prefix: string, reads_per_second: number, writes_per_second: number,
  *   share: number}} SuggestedPrefix
  * @typedef {{name: string, zone: string, address: string, state: string, live: boolean, condition: string,

@@ -1,7 +1,7 @@
 // Latency, call rates, and the tables of gateways, tenants and partitions.
 
 import { createElement, getElement, renderTable } from "./dom.js";
-import { formatDuration, formatNumber, formatPercent } from "./format.js";
+import { formatBytes, formatDuration, formatNumber, formatPercent } from "./format.js";
 import { drawLineChart } from "./line_chart.js";
 import { getConcurrencyRatio, getRefusedFraction, NO_ANSWER } from "./snapshot.js";
 
@@ -48,20 +48,74 @@ export function renderTraffic(snapshot, history) {
     { title: "Refused", kind: "number", render: (row) => formatNumber(row.per_second) },
     { title: "Causes", kind: "text", render: describeCauses },
   ]);
-  renderTable("partitions", snapshot.partitions, describeEmpty("No partition stands out."), [
-    { title: "Partition key", kind: "text", render: renderKey },
+  renderTable("tenants", snapshot.tenants, describeEmpty("No tenant was active."), [
+    { title: "Tenant", kind: "text", render: renderTenant },
     { title: "Calls/s", kind: "number", render: (row) => formatNumber(row.calls_per_second) },
-    { title: "Share", kind: "number", render: (row) => formatPercent(row.share) },
-    { title: "Namespace", render: (row) => renderName(row.namespace) },
-    { title: "Shard", kind: "number", render: (row) => `${row.shard_id}` },
-    { title: "Leader", render: (row) => row.leader || "–" },
+    { title: "Refused/s", kind: "number", render: (row) => formatNumber(row.refused_per_second) },
+    { title: "Read/s", kind: "number", render: (row) => formatBytes(row.read_bytes_per_second) },
+    { title: "Written/s", kind: "number", render: (row) => formatBytes(row.written_bytes_per_second) },
+    { title: "p50", kind: "number", render: (row) => formatDuration(row.p50_ms || Number.NaN) },
+    { title: "p99", kind: "number", render: (row) => formatDuration(row.p99_ms || Number.NaN) },
   ]);
+  const noPartitionText = describeEmpty("No partition stands out.");
+  renderPartitions("partitions", snapshot.partitions, noPartitionText, "Calls/s", (row) =>
+    formatNumber(row.calls_per_second ?? 0),
+  );
+  renderPartitions("partitions-by-bytes", snapshot.partitions_by_bytes, noPartitionText, "Bytes/s", (row) =>
+    formatBytes(row.bytes_per_second ?? 0),
+  );
+  renderStoredBytes(snapshot.stored);
   renderTable("cache-prefixes", snapshot.cache_prefixes, describeEmpty("No further prefix is worth caching."), [
     { title: "Prefix", kind: "text", render: (row) => renderName(row.prefix) },
     { title: "Reads/s", kind: "number", render: (row) => formatNumber(row.reads_per_second) },
     { title: "Writes/s", kind: "number", render: (row) => formatNumber(row.writes_per_second) },
     { title: "Share", kind: "number", render: (row) => formatPercent(row.share) },
     { title: "Namespace", render: (row) => renderName(row.namespace) },
+  ]);
+}
+
+/**
+ * @param {string} id
+ * @param {HotPartition[]} rows
+ * @param {string} emptyText
+ * @param {string} rateTitle
+ * @param {(row: HotPartition) => string} formatRate
+ */
+function renderPartitions(id, rows, emptyText, rateTitle, formatRate) {
+  renderTable(id, rows, emptyText, [
+    { title: "Partition key", kind: "text", render: renderKey },
+    { title: rateTitle, kind: "number", render: formatRate },
+    { title: "Share", kind: "number", render: (row) => formatPercent(row.share) },
+    {
+      title: "Main tenant",
+      kind: "text",
+      render: ({ tenant }) => (tenant === null ? "–" : renderTenant({ tenant, is_remainder: false })),
+    },
+    {
+      title: "Its part",
+      kind: "number",
+      render: (row) => formatPercent(row.tenant === null ? Number.NaN : row.tenant_share),
+    },
+    { title: "Namespace", render: (row) => renderName(row.namespace) },
+    { title: "Shard", kind: "number", render: (row) => `${row.shard_id}` },
+    { title: "Leader", render: (row) => row.leader || "–" },
+  ]);
+}
+
+/** @param {Snapshot["stored"]} stored */
+function renderStoredBytes(stored) {
+  const note = getElement("stored-note");
+  const age = formatDuration(Math.max(stored?.age_ms ?? 0, 1000));
+  note.textContent = stored?.gap ? `incomplete: ${stored.gap}` : `live keys and values, up to ${age} old`;
+  note.className = stored?.gap ? "warning" : "";
+  note.hidden = !stored;
+  renderTable("stored", stored?.namespaces ?? [], "No storage node has answered.", [
+    {
+      title: "Namespace",
+      kind: "text",
+      render: (row) => row.namespace || createElement("em", "muted", "other namespaces"),
+    },
+    { title: "Size", kind: "number", render: (row) => formatBytes(row.stored_bytes) },
   ]);
 }
 

@@ -72,6 +72,8 @@ type Set struct {
 	prefetches chan writePrefetch
 	// namespaceIndex is nil until the first proposal.
 	namespaceIndex atomic.Pointer[namespaceIndex]
+	// sizePass holds the latest pass over a shard, or nil, except while a goroutine runs a step of it.
+	sizePass chan *namespaceSizes
 	// inboxBytes is the size of the received entries that the replicas have not processed.
 	inboxBytes atomic.Int64
 	// unpairedLogs has the logs without a replica, by shard ID. It is nil outside Load.
@@ -85,6 +87,8 @@ type Set struct {
 // NewSet returns an empty set. Load and Start must follow.
 func NewSet(config Config, host Host) *Set {
 	s := &Set{config: config, host: host, prefetches: make(chan writePrefetch, maxQueuedPrefetches)}
+	s.sizePass = make(chan *namespaceSizes, 1)
+	s.sizePass <- nil
 	s.scheduler.initialize()
 	s.inlineTask.Run = s.runInlinePasses
 	s.table.Store(&Table{})
@@ -104,6 +108,7 @@ func (s *Set) Start() {
 	scope.Spawn(s.runExpiry)
 	scope.Spawn(s.runRowChecksums)
 	scope.Spawn(s.runUsageMonitor)
+	scope.Spawn(s.runNamespaceSizes)
 }
 
 // GetTable returns the current replicas.
