@@ -18,6 +18,8 @@ await test("a page that is opened later names the lost gateway and a copyable ke
   await page.locator("#totals div", { hasText: `Gateways${GATEWAY_COUNT}1 not answering` }).waitFor();
   await page.locator("#actions").getByText("chat", { exact: true }).waitFor();
   await page.locator("#partitions").getByText(HOT_KEY, { exact: true }).waitFor();
+  await page.locator("#tenants").getByText("chat", { exact: true }).waitFor();
+  await page.locator("#stored").getByText("default", { exact: true }).waitFor();
   if (DASHBOARD_SCREENSHOTS)
     await page.screenshot({ path: path.join(DASHBOARD_SCREENSHOTS, "cluster.png"), fullPage: true });
 });

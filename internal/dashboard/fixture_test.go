@@ -101,13 +101,20 @@ func buildReport(index, second, sampleCount int) *wire.Telemetry {
 			{Tenant: fmt.Appendf(nil, "service-%d", index%fixtureTenantCount), Cause: "storage", CallCount: 5},
 		},
 	}
+	report.SampledBytes = 1 << 20
+	report.Tenants = []*wire.TenantUsage{
+		{Tenant: []byte(markupTenant), CallCount: 2000, RefusedCallCount: 60, ReadBytes: 1 << 20, LatencyCounts: report.LatencyCounts},
+		{Tenant: fmt.Appendf(nil, "service-%d", index%fixtureTenantCount), CallCount: 1000, WrittenBytes: 9000},
+	}
 	for sampleIndex := range sampleCount {
 		key := fmt.Appendf(nil, "user:%d", int(math.Exp(random.Float64()*17)))
 		if sampleIndex%7 == 0 {
 			key = []byte(markupKey)
 		}
-		report.PartitionSamples = append(report.PartitionSamples, &wire.PartitionSample{Namespace: "chat", KeyPrefix: key, Hash: wire.HashKey(key)})
+		sample := &wire.PartitionSample{Namespace: "chat", KeyPrefix: key, Hash: wire.HashKey(key), Tenant: []byte(markupTenant)}
+		report.PartitionSamples = append(report.PartitionSamples, sample)
 	}
+	report.ByteSamples = report.PartitionSamples
 	return report
 }
 

@@ -55,6 +55,10 @@ await test("the totals and the repair progress describe the incident", async () 
   assert.match(await page.innerText("#shard-legend"), /two voters in one zone 1\b/);
 });
 
+await test("stored bytes are marked as incomplete while storage nodes do not answer", async () => {
+  assert.match(await page.innerText("#stored-note"), /^incomplete: only 0.0%/);
+});
+
 await test("timeouts are shown", async () => {
   assert.match(await page.innerText("#totals"), /refused, 3% timed out/);
   assert.match(await page.innerText("#traffic-legend"), /timed out/);
@@ -83,7 +87,9 @@ await test("a page that has never had a status reports no figure", async () => {
 });
 
 await test("tenant names and partition keys stay text", async () => {
-  assert.equal(await page.innerText("#refusals td"), `<img src=x onerror="document.title='run'">`);
+  for (const selector of ["#refusals td", "#tenants td", "#partitions-by-bytes td:nth-child(4)"]) {
+    assert.equal(await page.innerText(selector), `<img src=x onerror="document.title='run'">`);
+  }
   assert.equal(
     await page.innerText("#partitions td"),
     String.raw`"</td><script>document.title='run'</script>\u202e\xff"`,

@@ -52,6 +52,8 @@ type tenantSummation struct {
 	sums      map[tenantKey]*wire.TenantUsage
 	// namedAddresses are those of the processes that a gap names or that have just stopped.
 	namedAddresses map[string]bool
+	// foundAddresses are those of the processes that are older than the previous report, and were unknown to it.
+	foundAddresses map[string]bool
 }
 
 // SumTenants returns the counts since the report that returned previous, or all known counts if that is nil. It also returns
@@ -60,18 +62,14 @@ func (a *Answers) SumTenants(previous *wire.UsageState) (TenantReport, *wire.Usa
 	s := &tenantSummation{
 		answers: a, previous: previous, processes: map[uint64]*process{}, report: TenantReport{Until: a.StartedAt},
 		next: &wire.UsageState{ClusterId: a.ClusterID, TimeMs: a.StartedAt.UnixMilli()},
-		sums: map[tenantKey]*wire.TenantUsage{}, namedAddresses: map[string]bool{},
+		sums: map[tenantKey]*wire.TenantUsage{}, namedAddresses: map[string]bool{}, foundAddresses: map[string]bool{},
 	}
 	s.collectProcesses()
 	s.selectPeriod()
 	for _, id := range slices.Sorted(maps.Keys(s.processes)) {
 		s.addProcess(id, s.processes[id])
 	}
-	for _, gateway := range a.Gateways {
-		if gateway.Err != nil && !s.namedAddresses[gateway.Name] {
-			s.addGap("gateway %s did not answer, and no storage node has its counts: %v", gateway.Name, gateway.Err)
-		}
-	}
+	s.addUnknownGateways()
 	s.report.Tenants = slices.DeleteFunc(slices.SortedFunc(maps.Values(s.sums), func(left, right *wire.TenantUsage) int {
 		return cmp.Or(cmp.Compare(right.CallCount, left.CallCount), bytes.Compare(left.Tenant, right.Tenant))
 	}), (*wire.TenantUsage).IsZero)
@@ -147,6 +145,7 @@ func (s *tenantSummation) addProcess(id uint64, p *process) {
 	s.addCounts(current, p.counted)
 	if p.counted == nil && p.reportedAt.Add(-time.Duration(current.UptimeUs)*time.Microsecond).Before(s.report.Since) {
 		s.report.HasEarlierCalls = true
+		s.foundAddresses[current.Address] = true
 	}
 	switch {
 	case current.IsFinal && p.counted.GetIsFinal():
@@ -170,12 +169,14 @@ func (s *tenantSummation) addProcess(id uint64, p *process) {
 
 // addSilentProcess names a process in each report while it may be serving, and once after it has left the list of gateways.
 func (s *tenantSummation) addSilentProcess(id uint64, p *process, current *wire.GatewayUsage) {
-	s.next.SilentGatewayIds = append(s.next.SilentGatewayIds, id)
 	isListed := slices.ContainsFunc(s.answers.Gateways, func(gateway Answer[*wire.GatewayUsage]) bool {
 		return gateway.Name == current.Address && gateway.Err != nil
 	})
-	if !isListed && current == p.counted && slices.Contains(s.previous.GetSilentGatewayIds(), id) {
-		return
+	if !isListed {
+		s.next.SilentGatewayIds = append(s.next.SilentGatewayIds, id)
+		if current == p.counted && slices.Contains(s.previous.GetSilentGatewayIds(), id) {
+			return
+		}
 	}
 	countedUntil := p.reportedAt
 	if current == p.counted {
@@ -184,6 +185,21 @@ func (s *tenantSummation) addSilentProcess(id uint64, p *process, current *wire.
 	s.namedAddresses[current.Address] = true
 	s.addGap("gateway %s (process %016x) has crashed or is unreachable, and its calls after %s are missing",
 		cmp.Or(current.Address, "without an address"), id, formatTime(countedUntil))
+}
+
+// addUnknownGateways names the gateways of which neither an answer nor a storage node says anything.
+func (s *tenantSummation) addUnknownGateways() {
+	for _, gateway := range s.answers.Gateways {
+		if gateway.Err != nil && !s.namedAddresses[gateway.Name] {
+			s.addGap("gateway %s did not answer, and no storage node has its counts: %v", gateway.Name, gateway.Err)
+			s.next.UnknownAddresses = append(s.next.UnknownAddresses, gateway.Name)
+		}
+	}
+	for _, address := range s.previous.GetUnknownAddresses() {
+		if !s.foundAddresses[address] && !slices.Contains(s.next.UnknownAddresses, address) {
+			s.addGap("gateway %s did not answer the previous report, and has stopped without leaving its counts", address)
+		}
+	}
 }
 
 // addCounts adds the difference between two reports of one process. counted may be nil.

@@ -401,8 +401,10 @@ type UsageState struct {
 	TimeMs    int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// The counts that earlier reports have included.
 	Gateways []*GatewayUsage `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	// The gateways whose missing counts the last report has named, or omitted because an earlier one had.
+	// The gateways that have left the list without final counts, and that a report has named since.
 	SilentGatewayIds []uint64 `protobuf:"fixed64,4,rep,packed,name=silent_gateway_ids,json=silentGatewayIds,proto3" json:"silent_gateway_ids,omitempty"`
+	// The listed gateways of which the last report had nothing but the address.
+	UnknownAddresses []string `protobuf:"bytes,5,rep,name=unknown_addresses,json=unknownAddresses,proto3" json:"unknown_addresses,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -465,6 +467,13 @@ func (x *UsageState) GetSilentGatewayIds() []uint64 {
 	return nil
 }
 
+func (x *UsageState) GetUnknownAddresses() []string {
+	if x != nil {
+		return x.UnknownAddresses
+	}
+	return nil
+}
+
 var File_internal_wire_usage_proto protoreflect.FileDescriptor
 
 const file_internal_wire_usage_proto_rawDesc = "" +
@@ -505,14 +514,15 @@ const file_internal_wire_usage_proto_rawDesc = "" +
 	"\x0fnamespace_bytes\x18\x03 \x03(\v2*.kvgate.v1.StoredBytes.NamespaceBytesEntryR\x0enamespaceBytes\x1aA\n" +
 	"\x13NamespaceBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xd4\x01\n" +
 	"\n" +
 	"UsageState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x123\n" +
 	"\bgateways\x18\x03 \x03(\v2\x17.kvgate.v1.GatewayUsageR\bgateways\x12,\n" +
-	"\x12silent_gateway_ids\x18\x04 \x03(\x06R\x10silentGatewayIdsB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
+	"\x12silent_gateway_ids\x18\x04 \x03(\x06R\x10silentGatewayIds\x12+\n" +
+	"\x11unknown_addresses\x18\x05 \x03(\tR\x10unknownAddressesB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_usage_proto_rawDescOnce sync.Once

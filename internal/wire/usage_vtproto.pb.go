@@ -174,6 +174,11 @@ func (m *UsageState) CloneVT() *UsageState {
 		copy(tmpContainer, rhs)
 		r.SilentGatewayIds = tmpContainer
 	}
+	if rhs := m.UnknownAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnknownAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -422,6 +427,15 @@ func (this *UsageState) EqualVT(that *UsageState) bool {
 	}
 	for i, vx := range this.SilentGatewayIds {
 		vy := that.SilentGatewayIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.UnknownAddresses) != len(that.UnknownAddresses) {
+		return false
+	}
+	for i, vx := range this.UnknownAddresses {
+		vy := that.UnknownAddresses[i]
 		if vx != vy {
 			return false
 		}
@@ -816,6 +830,15 @@ func (m *UsageState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnknownAddresses) > 0 {
+		for iNdEx := len(m.UnknownAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnknownAddresses[iNdEx])
+			copy(dAtA[i:], m.UnknownAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnknownAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if len(m.SilentGatewayIds) > 0 {
 		for iNdEx := len(m.SilentGatewayIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1008,6 +1031,12 @@ func (m *UsageState) SizeVT() (n int) {
 	}
 	if len(m.SilentGatewayIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SilentGatewayIds)*8)) + len(m.SilentGatewayIds)*8
+	}
+	if len(m.UnknownAddresses) > 0 {
+		for _, s := range m.UnknownAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2047,6 +2076,38 @@ func (m *UsageState) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SilentGatewayIds", wireType)
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnknownAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnknownAddresses = append(m.UnknownAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3108,6 +3169,42 @@ func (m *UsageState) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SilentGatewayIds", wireType)
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnknownAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UnknownAddresses = append(m.UnknownAddresses, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
