@@ -7,6 +7,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/gateway/readplan"
+	"github.com/kiwave/kvgate/internal/telemetry"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/tracing"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -29,6 +30,7 @@ type execution struct {
 	deadline       time.Time
 	reply          func(*wire.Response)
 	span           *tracing.Span
+	tenantMeter    *telemetry.TenantMeter
 
 	mutex     sync.Mutex
 	startedAt time.Time
@@ -251,7 +253,7 @@ func (e *execution) finish(now time.Time) {
 	e.resources.reservation.Release()
 	g.concurrency.RecordCompletion(e.callCount, now.Sub(e.receivedAt)+e.schedulerDelay)
 	results := e.results[:len(e.request.Operations)]
-	g.countCompletion(e.request, e.callCount, now.Sub(e.receivedAt), results)
+	e.countCompletion(now.Sub(e.receivedAt), results)
 	g.unavailable.RecordFrame(now, countUnavailable(results), len(results))
 	response := &wire.Response{Results: results, Load: e.buildLoad(now)}
 	e.span.End(response, e.getQueueDelay(e.startedAt))

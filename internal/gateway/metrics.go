@@ -137,19 +137,20 @@ func (m *metrics) unregister(registerer prometheus.Registerer) {
 	}
 }
 
-func (g *Gateway) countArrival(now time.Time, request *wire.Request, callCount int, queueDelay time.Duration) {
+func (g *Gateway) countArrival(now time.Time, request *wire.Request, callCount int, queueDelay time.Duration) *telemetry.TenantMeter {
 	g.metrics.calls.Add(float64(callCount))
 	g.metrics.queueWait.Observe(queueDelay.Seconds())
-	g.telemetry.RecordArrival(now, request, callCount, queueDelay)
 	if request.StartedActionCount > 0 {
 		g.telemetry.RecordActions(request.Tenant, request.StartedActionCount, request.RefusedActionCount)
 	}
+	return g.telemetry.RecordArrival(now, request, callCount, queueDelay)
 }
 
-func (g *Gateway) countCompletion(request *wire.Request, callCount int, latency time.Duration, results []*wire.Result) {
+func (e *execution) countCompletion(latency time.Duration, results []*wire.Result) {
+	g, callCount := e.gateway, e.callCount
 	g.metrics.callSeconds.Add(float64(callCount) * latency.Seconds())
 	g.metrics.latency.Observe(latency.Seconds())
-	g.telemetry.RecordCompletion(request, results, callCount, latency)
+	g.telemetry.RecordCompletion(e.tenantMeter, e.request, results, callCount, latency)
 	var readCount, writeCount float64
 	for _, result := range results {
 		switch result.Code {

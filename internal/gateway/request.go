@@ -120,7 +120,7 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	}
 	e.callCount, e.schedulerDelay = callCount, g.scheduler.RecordCalls(callCount)
 	g.admission.ObserveDelay(now, admission.Queue, e.getQueueDelay(now))
-	g.countArrival(now, request, callCount, e.getQueueDelay(now))
+	e.tenantMeter = g.countArrival(now, request, callCount, e.getQueueDelay(now))
 
 	if failure := wire.ValidateRequest(request); failure != nil {
 		return g.newFailureResponse(now, failure)

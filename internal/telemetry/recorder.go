@@ -68,11 +68,11 @@ type refusalKey struct {
 }
 
 // RecordArrival counts a request of callCount calls. request has no operations if it was refused
-// before they were decoded.
-func (r *Recorder) RecordArrival(now time.Time, request *wire.Request, callCount int, queueDelay time.Duration) {
-	r.Tenants.getMeter(request.Tenant).callCount.Add(uint64(callCount))
-	if !r.isRecording.Load() {
-		return
+// before they were decoded. The result is for RecordCompletion.
+func (r *Recorder) RecordArrival(now time.Time, request *wire.Request, callCount int, queueDelay time.Duration) *TenantMeter {
+	meter := r.Tenants.getMeter(request.Tenant)
+	if meter.callCount.Add(uint64(callCount)); !r.isRecording.Load() {
+		return meter
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -82,17 +82,18 @@ func (r *Recorder) RecordArrival(now time.Time, request *wire.Request, callCount
 		r.current.queueDelay += queueDelay
 		r.current.partitions.sampleCalls(request, r.FindNamespace)
 	}
+	return meter
 }
 
 // RecordCompletion counts the end of an admitted request, with one result for each of its operations.
-func (r *Recorder) RecordCompletion(request *wire.Request, results []*wire.Result, callCount int, latency time.Duration) {
+func (r *Recorder) RecordCompletion(meter *TenantMeter, request *wire.Request, results []*wire.Result, callCount int, latency time.Duration) {
 	var readBytes, writtenBytes int
 	for index, result := range results {
 		callReadBytes, callWrittenBytes := measureCall(request.Operations[index], result)
 		readBytes += callReadBytes
 		writtenBytes += callWrittenBytes
 	}
-	r.Tenants.getMeter(request.Tenant).recordCompletion(latency, readBytes, writtenBytes)
+	meter.recordCompletion(latency, readBytes, writtenBytes)
 	if !r.isRecording.Load() {
 		return
 	}

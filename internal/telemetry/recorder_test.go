@@ -31,7 +31,7 @@ func TestRecorderRecordsOnlyWhileItIsRead(t *testing.T) {
 	recordRequest := func(now time.Time) {
 		recorder.RecordArrival(now, request, 10, 2*time.Millisecond)
 		recorder.RecordRefusal("chat", "overload", 1)
-		recorder.RecordCompletion(request, nil, 10, 5*time.Millisecond)
+		recorder.RecordCompletion(recorder.Tenants.getMeter(request.Tenant), request, nil, 10, 5*time.Millisecond)
 	}
 	if count := testing.AllocsPerRun(10, func() { recordRequest(startTime) }); count != 0 {
 		t.Errorf("an unread recorder takes %v allocations, expected 0", count)
@@ -132,7 +132,7 @@ func BenchmarkRecordRequest(b *testing.B) {
 					recorder.Report(now, 0, MaxSampleCount)
 				}
 				recorder.RecordArrival(now, request, 100, time.Millisecond)
-				recorder.RecordCompletion(request, results, 100, time.Millisecond)
+				recorder.RecordCompletion(recorder.Tenants.getMeter(request.Tenant), request, results, 100, time.Millisecond)
 			}
 		})
 	}

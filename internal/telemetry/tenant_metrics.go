@@ -62,7 +62,7 @@ func (m *TenantMeters) Collect(metrics chan<- prometheus.Metric) {
 }
 
 // getLabel returns valid UTF-8, and a different text for each meter.
-func (t *tenantMeter) getLabel() string {
+func (t *TenantMeter) getLabel() string {
 	switch {
 	case t.isRemainder:
 		return RemainderLabel

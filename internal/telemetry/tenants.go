@@ -13,8 +13,8 @@ import (
 // MaxUnlistedTenantCount bounds the meters of the tenants that neither the configuration nor a token names. Clients choose those names.
 const MaxUnlistedTenantCount = 512
 
-// A tenantMeter has a tenant's counts since the start of the process.
-type tenantMeter struct {
+// A TenantMeter has a tenant's counts since the start of the process.
+type TenantMeter struct {
 	name        string
 	isRemainder bool
 
@@ -26,7 +26,7 @@ type tenantMeter struct {
 
 // tenantTable is immutable.
 type tenantTable struct {
-	meters map[string]*tenantMeter
+	meters map[string]*TenantMeter
 	// listed has the names that always get a meter. unlistedCount is the number of meters that were created for other names.
 	listed        map[string]bool
 	unlistedCount int
@@ -74,7 +74,7 @@ func (t *tenantTable) selectKey(name string) string {
 }
 
 // getMeter does not retain name.
-func (m *TenantMeters) getMeter(name string) *tenantMeter {
+func (m *TenantMeters) getMeter(name string) *TenantMeter {
 	table := m.loadTable()
 	if meter := table.meters[name]; meter != nil {
 		return meter
@@ -89,13 +89,13 @@ func (m *TenantMeters) getMeter(name string) *tenantMeter {
 	if meter := next.meters[key]; meter != nil {
 		return meter
 	}
-	meter := &tenantMeter{name: key}
+	meter := &TenantMeter{name: key}
 	if key == remainderKey {
-		meter = &tenantMeter{isRemainder: true}
+		meter = &TenantMeter{isRemainder: true}
 	} else if !next.listed[key] {
 		next.unlistedCount++
 	}
-	meters := map[string]*tenantMeter{key: meter}
+	meters := map[string]*TenantMeter{key: meter}
 	maps.Copy(meters, next.meters)
 	next.meters = meters
 	m.table.Store(&next)
@@ -111,7 +111,7 @@ func (m *TenantMeters) ListUsage() []*wire.TenantUsage {
 	return listed
 }
 
-func (t *tenantMeter) readUsage() *wire.TenantUsage {
+func (t *TenantMeter) readUsage() *wire.TenantUsage {
 	return &wire.TenantUsage{
 		Tenant: []byte(t.name), IsRemainder: t.isRemainder,
 		CallCount: t.callCount.Load(), RefusedCallCount: t.refusedCallCount.Load(),
@@ -119,7 +119,7 @@ func (t *tenantMeter) readUsage() *wire.TenantUsage {
 	}
 }
 
-func (t *tenantMeter) recordCompletion(latency time.Duration, readBytes, writtenBytes int) {
+func (t *TenantMeter) recordCompletion(latency time.Duration, readBytes, writtenBytes int) {
 	t.latencyCounts[findBucket(latency)].Add(1)
 	t.latencyNanos.Add(uint64(max(latency, 0)))
 	t.readBytes.Add(uint64(readBytes))
@@ -144,7 +144,7 @@ type tenantReading struct {
 	latencies Histogram
 }
 
-type tenantReadings map[*tenantMeter]*tenantReading
+type tenantReadings map[*TenantMeter]*tenantReading
 
 func (m *TenantMeters) readMeters() tenantReadings {
 	readings := tenantReadings{}

@@ -62,7 +62,7 @@ func TestEveryTenantNameHasItsOwnValidLabel(t *testing.T) {
 	recorder := &Recorder{}
 	names := []string{"", "\xff", `"\xff"`, RemainderLabel, `"(other)"`, "<b>語</b>\n", strings.Repeat("x", wire.MaxNameBytes+1)}
 	for _, name := range names {
-		recorder.RecordCompletion(&wire.Request{Tenant: name}, nil, 1, time.Millisecond)
+		recorder.RecordCompletion(recorder.Tenants.getMeter(name), &wire.Request{}, nil, 1, time.Millisecond)
 	}
 	if counts := gatherTenantCounts(t, &recorder.Tenants, "request_duration_seconds"); len(counts) != len(names) {
 		t.Errorf("counts=%v, expected one label for each of names=%q", counts, names)
@@ -76,7 +76,7 @@ func TestTenantBytesCountOnlySuccessfulCalls(t *testing.T) {
 	results := []*wire.Result{{}, wire.NewFailure(wire.CodeConditionFailed, "text"), {Value: make([]byte, 30)}, {Code: wire.CodeNotFound}}
 	for second := range 2 {
 		recorder.RecordArrival(startTime, request, 4, 0)
-		recorder.RecordCompletion(request, results, 4, 5*time.Millisecond)
+		recorder.RecordCompletion(recorder.Tenants.getMeter(request.Tenant), request, results, 4, 5*time.Millisecond)
 		recorder.RecordRefusal("chat", "overload", 3)
 		window := recorder.Report(startTime.Add(time.Duration(second+1)*time.Second), 0, 0).Tenants[0]
 		var latencies Histogram
@@ -102,8 +102,8 @@ func TestByteSamplesFindOneLargeReadAmongManySmallOnes(t *testing.T) {
 	smallResults, largeResults := []*wire.Result{{Value: make([]byte, 500)}, {}}, []*wire.Result{{Value: make([]byte, 500_000)}}
 	for window := range windowCount {
 		for index := range 1000 {
-			if recorder.RecordCompletion(small, smallResults, 2, 0); index == 25*window {
-				recorder.RecordCompletion(large, largeResults, 1, 0)
+			if recorder.RecordCompletion(recorder.Tenants.getMeter(small.Tenant), small, smallResults, 2, 0); index == 25*window {
+				recorder.RecordCompletion(recorder.Tenants.getMeter(large.Tenant), large, largeResults, 1, 0)
 			}
 		}
 		for _, sample := range recorder.Report(startTime.Add(time.Duration(window+1)*time.Second), 0, MaxSampleCount).ByteSamples {
