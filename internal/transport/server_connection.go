@@ -189,6 +189,9 @@ func (c *serverConnection) acceptCall(h header, call *Call) (bool, error) {
 	c.server.frameCounts.countCall(h)
 	isPing := h.kind == kindRequest && h.method == pingMethod
 	c.readProgress.isReported = c.readProgress.isReported || isPing || h.kind == kindOneWay
+	if h.kind == kindOneWay {
+		c.output.socket.raw.delayAcks()
+	}
 	if isPing {
 		return false, c.output.send(&message{header: header{kind: kindResponse, callID: h.callID}})
 	}

@@ -31,6 +31,8 @@ type rawSocket struct {
 	writeData     []byte
 	writtenBytes  int
 
+	// delaysAcks is set by delayAcks.
+	delaysAcks bool
 	readBuffer *frameBuffer
 	readErr    error
 	vector     unix.Iovec
@@ -98,6 +100,14 @@ func (s *rawSocket) leaveLoop() {
 	}
 }
 
+// delayAcks lets two messages within 40 ms share one TCP acknowledgement. Linux otherwise sends one for each read of a connection
+// without responses, which doubles its packets. Only the consumer of readLoop may call it. It accepts a nil receiver.
+func (s *rawSocket) delayAcks() {
+	if s != nil {
+		s.delaysAcks = true
+	}
+}
+
 func (s *rawSocket) tryWrite(data []byte) int {
 	s.writeData, s.writtenBytes = data, 0
 	_ = s.controller.Control(s.writeCallback)
@@ -157,6 +167,12 @@ func (s *rawSocket) consumeRead(consume func(data []byte, receivedAt time.Time) 
 
 // readDescriptor sets readBuffer or readErr, or returns false to wait for data.
 func (s *rawSocket) readDescriptor(descriptor uintptr) bool {
+	if s.delaysAcks {
+		// The kernel reverts this whenever its timer sends an acknowledgement. A failure costs only packets.
+		var isQuick int32
+		_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK,
+			uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
+	}
 	buffer := acquireBuffer(largeBufferBytes)
 	size, errno := s.receive(descriptor, buffer.bytes)
 	for errno == unix.EINTR {

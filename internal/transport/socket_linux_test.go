@@ -93,3 +93,24 @@ func TestTLSClientNamesAServerWithoutTLS(t *testing.T) {
 	channel := newChannelOn(t, newTLSFixture(t).wrapNetwork(TCP), address)
 	requireDenial(t, callEcho(t.Context(), channel, nil), wire.CodeUnauthenticated, "does not use TLS")
 }
+
+func TestOneWayMessagesShareAcknowledgements(t *testing.T) {
+	const messageCount = 200
+	calls := make(chan *Call, 1)
+	_, address := startServerOn(t, TCP, func(call *Call) { calls <- call }, ServerOptions{})
+	conn := dialRaw(t, TCP, address)
+	for range messageCount {
+		_, err := conn.Write(encodeFrame(kindOneWay, 0, 0, make([]byte, 100)))
+		requireError(t, err, nil)
+		<-calls
+	}
+	var info *unix.TCPInfo
+	var infoErr error
+	requireError(t, newRawSocket(conn, false).controller.Control(func(descriptor uintptr) {
+		info, infoErr = unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	}), nil)
+	requireError(t, infoErr, nil)
+	if info.Segs_in > messageCount*9/10 {
+		t.Errorf("the sender has received %d segments for %d messages, expected about half as many", info.Segs_in, messageCount)
+	}
+}

@@ -20,6 +20,8 @@ func (*rawSocket) attachToLoop() error { return nil }
 
 func (*rawSocket) leaveLoop() {}
 
+func (*rawSocket) delayAcks() {}
+
 func (*rawSocket) tryWrite([]byte) int { return 0 }
 
 func (*rawSocket) readLoop(func([]byte, time.Time) error) error { return errors.ErrUnsupported }
