@@ -49,7 +49,7 @@ type Config struct {
 	// MaxAttempts limits how often a refused or timed-out operation is tried. The default is 3.
 	// Failover from a dead or paused gateway does not count.
 	MaxAttempts int
-	// SubsetSize is the number of gateways in use by a busy client. Below that it uses one for each frame per
+	// SubsetSize is the number of gateways in use by a busy client. Below that it uses one for every 3 frames per
 	// second, and at least 5. High concurrency or failed gateways add more. The default is 20.
 	SubsetSize int
 	// MaxConnectionAge caps the age of a connection, which is jittered. The default is 60 s.

@@ -27,12 +27,31 @@ func (b *Balancer) NextProbe(now time.Time) *Backend {
 	for range min(len(b.subset), probeScanLength) {
 		b.probeIndex = (b.probeIndex + 1) % len(b.subset)
 		backend := b.subset[b.probeIndex]
-		if !isWithin(now, backend.reportedAt, probeInterval) && !isWithin(now, backend.probedAt, probeInterval) {
+		if backend.isStale(now) && (backend.isLocal || !b.isHealthy(now, backend) || !b.hasEnoughReports(now)) {
 			backend.recordProbe(now)
 			return backend
 		}
 	}
 	return nil
+}
+
+func (b *Backend) isStale(now time.Time) bool {
+	return !isWithin(now, b.reportedAt, probeInterval) && !isWithin(now, b.probedAt, probeInterval)
+}
+
+// hasEnoughReports reports whether the stale members are only those that the subset has in reserve, beyond the choices of a frame
+// and what the frame rate justifies. A client with one action a second would otherwise probe its whole subset for each.
+func (b *Balancer) hasEnoughReports(now time.Time) bool {
+	reserveCount := min(b.baseSize, len(b.subset)) - max(int(b.recentFrames/framesPerBackend), choiceCount)
+	for _, backend := range b.subset {
+		if reserveCount < 0 {
+			break
+		}
+		if backend.isStale(now) {
+			reserveCount--
+		}
+	}
+	return reserveCount >= 0
 }
 
 // Suspect is called when a frame to backend is overdue. If it returns true the caller sends a probe,

@@ -11,9 +11,9 @@ const (
 	// zone has failed, and a larger subset would only cost handshakes and probes.
 	minSubsetSize = 5
 	// framesPerBackend is the number of recent frames that justifies a member, up to Options.SubsetSize.
-	// Frames fade with frameLifetime, so the subset has a member for every frame per second, and
+	// Frames fade with frameLifetime, so the subset has a member for every 3 frames per second, and
 	// responses renew most reports before they expire.
-	framesPerBackend = 10
+	framesPerBackend = 30
 	frameLifetime    = 10 * time.Second
 	// shrinkMargin keeps a frame rate near a threshold from opening and closing a connection repeatedly.
 	shrinkMargin = 2

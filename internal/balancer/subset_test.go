@@ -26,13 +26,32 @@ func TestSubsetFollowsFrameRate(t *testing.T) {
 	}
 	sendRareActions()
 	expectBetween(t, "joins with an action every 20 s", float64(joinCount), minSubsetSize, minSubsetSize)
-	f.sendFrames(300, 10*time.Millisecond)
-	expectBetween(t, "size after 3 s at 100 frames/s", float64(len(f.subset)), 20, 20)
-	f.sendFrames(2400, 125*time.Millisecond)
-	expectBetween(t, "size at 8 frames/s", float64(len(f.subset)), 7, 8+shrinkMargin)
-	expectBetween(t, "joins after 5 minutes at 8 frames/s", float64(joinCount), 20, 20)
+	f.sendFrames(1000, 10*time.Millisecond)
+	expectBetween(t, "size after 10 s at 100 frames/s", float64(len(f.subset)), 20, 20)
+	f.sendFrames(7500, 40*time.Millisecond)
+	expectBetween(t, "size at 25 frames/s", float64(len(f.subset)), 7, 8+shrinkMargin)
+	expectBetween(t, "joins after 5 minutes at 25 frames/s", float64(joinCount), 20, 20)
 	sendRareActions()
 	expectBetween(t, "size when idle again", float64(len(f.subset)), minSubsetSize, minSubsetSize+shrinkMargin)
+}
+
+func TestProbesFollowFrameRate(t *testing.T) {
+	countProbes := func(f *fixture) (probeCount float64) {
+		f.advanceClock(reportLifetime)
+		for range 24 {
+			f.Pick(f.now, nil)
+			if f.NextProbe(f.now) != nil {
+				probeCount++
+			}
+		}
+		return probeCount
+	}
+	idle := newFixture(600, Options{})
+	idle.suspendRotation()
+	expectBetween(t, "probes of an idle client", countProbes(idle), choiceCount, choiceCount)
+	busy := newBusyFixture(600, Options{})
+	busy.suspendRotation()
+	expectBetween(t, "probes of a busy client", countProbes(busy), 20, 20)
 }
 
 // A zone's gateways leave the list and return in batches, while no client sends a frame.
