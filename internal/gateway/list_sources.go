@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/contexttime"
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -35,6 +36,8 @@ type listSources struct {
 	merged map[string]string
 	// isUnavailable is that of the published list.
 	isUnavailable atomic.Bool
+	// isPassive means that merged has this gateway, and that health.SelectObservers omits it.
+	isPassive atomic.Bool
 }
 
 type listSource struct {
@@ -144,6 +147,9 @@ func (g *Gateway) refreshDirectory() {
 	l.sources[1].list.CopyGateways(merged)
 	if !maps.Equal(merged, l.merged) {
 		l.merged = merged
+		_, isListed := merged[g.config.Address]
+		_, isObserver := health.SelectObservers(merged)[g.config.Address]
+		l.isPassive.Store(isListed && !isObserver)
 	}
 	g.directory.setAnnounced(l.merged, state)
 }

@@ -103,6 +103,7 @@ func (g *Gateway) runProber() {
 		samples = members.sampleNodes(age, samples[:0])
 
 		g.prober.mutex.Lock()
+		g.prober.prober.IsPassive = g.directory.sources.isPassive.Load()
 		dueNodeIDs := g.prober.prober.ScheduleProbes(age, samples, members.listPeers)
 		probe := &wire.StorageProbe{GatewayId: g.id, Verdicts: g.prober.prober.ListVerdicts()}
 		g.prober.mutex.Unlock()

@@ -50,6 +50,9 @@ type NodeSample struct {
 // Prober decides which storage nodes a gateway probes, and turns the round trips into verdicts. It
 // probes nothing while no node is suspected. The zero value is ready. It is not safe for concurrent use.
 type Prober struct {
+	// IsPassive is set for a gateway that SelectObservers omits. It probes only the nodes that leave its own requests waiting.
+	IsPassive bool
+
 	targets map[uint64]*target
 	delays  []time.Duration
 }
@@ -97,7 +100,9 @@ func (i *probeSession) isInDoubt(now time.Duration) bool {
 // in RecordProbe. nodes has all storage nodes, and listPeers returns those that share a shard with one.
 func (p *Prober) ScheduleProbes(now time.Duration, nodes []NodeSample, listPeers func(nodeID uint64) []uint64) (nodeIDs []uint64) {
 	p.updateTargets(now, nodes)
-	p.startProbeSessions(now, nodes)
+	if !p.IsPassive {
+		p.startProbeSessions(now, nodes)
+	}
 	for _, node := range nodes {
 		if suspect := p.targets[node.ID]; suspect.probeSession != nil {
 			p.advanceProbeSession(now, suspect, node.IsSuspected, listPeers)
@@ -150,7 +155,7 @@ func (p *Prober) updateTargets(now time.Duration, nodes []NodeSample) {
 			p.targets[node.ID] = sampled
 		}
 		sampled.sampledAt = now
-		sampled.isDue = sampled.isDue || node.CallDelay >= MaxCallDelay
+		sampled.isDue = sampled.isDue || node.CallDelay >= MaxCallDelay || p.IsPassive && node.CallDelay >= longDelay
 	}
 	if len(p.targets) > len(nodes) {
 		maps.DeleteFunc(p.targets, func(_ uint64, known *target) bool { return known.sampledAt != now })

@@ -86,7 +86,7 @@ func (n *Node) sampleHealth(now time.Duration) health.Sample {
 		Space:             n.getSpaceLevel(),
 		HasWritePressure:  n.getWritePressure() != "",
 		HasBacklog:        n.store.HasBacklog(),
-		GatewayCounts:     *n.gateways.countsByZone.Load(),
+		GatewayCounts:     *n.gateways.observerCountsByZone.Load(),
 	}
 	if n.config.ReadCPUTime != nil {
 		sample.CPUTime = n.config.ReadCPUTime() / time.Duration(n.config.CPUCount)
@@ -124,12 +124,12 @@ func (n *Node) listSuspectedNodeIDs() (nodeIDs []uint64) {
 	return nodeIDs
 }
 
-// handleProbe answers on the connection's reader, so that the round trip includes no request queue. Only a
-// listed gateway's verdicts count, because the majority is one of the listed gateways.
+// handleProbe answers on the connection's reader, so that the round trip includes no request queue. Only an
+// observer's verdicts count, because the majority is one of the observers.
 func (n *Node) handleProbe(call *transport.Call, probe *wire.StorageProbe) {
 	call.Reply(&wire.StorageProbeResponse{})
-	zone, isListed := n.gateways.findZone(probe.GatewayId)
-	if !isListed {
+	zone, isObserver := n.gateways.findObserverZone(probe.GatewayId)
+	if !isObserver {
 		return
 	}
 	now := n.scope.GetUptime()

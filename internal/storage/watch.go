@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -220,9 +221,10 @@ type gatewayRegistry struct {
 	// isModified is true if entries has addresses that list may lack, or the reverse.
 	isModified bool
 	list       watchable[*wire.GatewayList]
-	// countsByZone counts the entries as of list.
-	countsByZone atomic.Pointer[map[string]int]
-	load         fleetLoad
+	// observers is the result of health.SelectObservers for list, and observerCountsByZone counts it.
+	observers            map[string]string
+	observerCountsByZone atomic.Pointer[map[string]int]
+	load                 fleetLoad
 }
 
 type announcement struct {
@@ -265,12 +267,12 @@ func (g *gatewayRegistry) listDrainedAddresses() []string {
 	return slices.Sorted(maps.Keys(g.drainedAt))
 }
 
-// findZone returns false for a gateway that is not listed.
-func (g *gatewayRegistry) findZone(gatewayID uint64) (string, bool) {
+// findObserverZone returns false for a gateway whose verdicts do not count.
+func (g *gatewayRegistry) findObserverZone(gatewayID uint64) (string, bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	entry := g.entries[gatewayID]
-	return entry.zone, entry.address != ""
+	zone, isObserver := g.observers[g.entries[gatewayID].address]
+	return zone, isObserver
 }
 
 // prune drops the gateways that have disconnected or gone silent, and publishes any change.
@@ -290,9 +292,12 @@ func (g *gatewayRegistry) prune(now time.Time) {
 	list, zoneByAddress, countsByZone := &wire.GatewayList{}, make(map[string]string, len(g.entries)), map[string]int{}
 	for _, entry := range g.entries {
 		zoneByAddress[entry.address] = entry.zone
-		countsByZone[entry.zone]++
 	}
-	g.countsByZone.Store(&countsByZone)
+	g.observers = health.SelectObservers(zoneByAddress)
+	for _, zone := range g.observers {
+		countsByZone[zone]++
+	}
+	g.observerCountsByZone.Store(&countsByZone)
 	list.SetGateways(zoneByAddress)
 	list.Digest = computeDigest(list)
 	if list.Digest != g.list.load().GetDigest() {

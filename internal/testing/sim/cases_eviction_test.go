@@ -149,6 +149,22 @@ func TestEvictionNeedsNoControllerAndNoTrafficOnMostGateways(t *testing.T) {
 	}, disableController)
 }
 
+// Two thirds of these gateways are no observers, so the verdicts of all would be no majority.
+func TestSampleOfALargeFleetEvictsANode(t *testing.T) {
+	runScenario(t, sim.Options{GatewayCount: 45}, func(t *testing.T, s *scenario) {
+		s.TransferLeadership(1, "s0")
+		time.Sleep(time.Second)
+		s.Partition([]string{"s0"}, s.GatewayNames())
+		for _, name := range s.GatewayNames() {
+			s.startLoop(100*time.Millisecond, func() { s.checkRead(name, 0) })
+		}
+		time.Sleep(evictionTimeout)
+		if leaderName := s.FindLeader(1); leaderName == "s0" {
+			t.Errorf("leader=%s, expected another node", leaderName)
+		}
+	}, disableController)
+}
+
 // The node still answers heartbeats, but none of its Raft messages arrives, so it cannot transfer a shard.
 func TestFollowersTakeOverFromLeaderThatCannotTransfer(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
