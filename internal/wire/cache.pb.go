@@ -445,8 +445,10 @@ type CachedRow struct {
 	InvalidatedAt uint64 `protobuf:"varint,7,opt,name=invalidated_at,json=invalidatedAt,proto3" json:"invalidated_at,omitempty"`
 	// In a CacheReport, in place of the namespace and the partition key: the Redis read that has seen the row.
 	OperationIndex uint32 `protobuf:"varint,8,opt,name=operation_index,json=operationIndex,proto3" json:"operation_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In a batch: that of the partition, which depends on the namespace's shard key.
+	RoutingHash   uint64 `protobuf:"fixed64,460,opt,name=routing_hash,json=routingHash,proto3" json:"routing_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CachedRow) Reset() {
@@ -531,6 +533,13 @@ func (x *CachedRow) GetInvalidatedAt() uint64 {
 func (x *CachedRow) GetOperationIndex() uint32 {
 	if x != nil {
 		return x.OperationIndex
+	}
+	return 0
+}
+
+func (x *CachedRow) GetRoutingHash() uint64 {
+	if x != nil {
+		return x.RoutingHash
 	}
 	return 0
 }
@@ -971,7 +980,7 @@ const file_internal_wire_cache_proto_rawDesc = "" +
 	"\n" +
 	"row_hashes\x18\x02 \x03(\x06R\trowHashes\x12!\n" +
 	"\frange_bounds\x18\x03 \x03(\x06R\vrangeBounds\x12,\n" +
-	"\x06values\x18\x04 \x03(\v2\x14.kvgate.v1.CachedRowR\x06values\"\x94\x02\n" +
+	"\x06values\x18\x04 \x03(\v2\x14.kvgate.v1.CachedRowR\x06values\"\xb8\x02\n" +
 	"\tCachedRow\x12!\n" +
 	"\fnamespace_id\x18\x01 \x01(\rR\vnamespaceId\x12#\n" +
 	"\rpartition_key\x18\x02 \x01(\fR\fpartitionKey\x12\x19\n" +
@@ -980,7 +989,8 @@ const file_internal_wire_cache_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12$\n" +
 	"\x0eis_list_header\x18\x06 \x01(\bR\fisListHeader\x12%\n" +
 	"\x0einvalidated_at\x18\a \x01(\x04R\rinvalidatedAt\x12'\n" +
-	"\x0foperation_index\x18\b \x01(\rR\x0eoperationIndex\"K\n" +
+	"\x0foperation_index\x18\b \x01(\rR\x0eoperationIndex\x12\"\n" +
+	"\frouting_hash\x18\xcc\x03 \x01(\x06R\vroutingHash\"K\n" +
 	"\rCachePosition\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -187,6 +187,7 @@ func (m *CachedRow) CloneVT() *CachedRow {
 	r.IsListHeader = m.IsListHeader
 	r.InvalidatedAt = m.InvalidatedAt
 	r.OperationIndex = m.OperationIndex
+	r.RoutingHash = m.RoutingHash
 	if rhs := m.PartitionKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -589,6 +590,9 @@ func (this *CachedRow) EqualVT(that *CachedRow) bool {
 		return false
 	}
 	if this.OperationIndex != that.OperationIndex {
+		return false
+	}
+	if this.RoutingHash != that.RoutingHash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1209,6 +1213,14 @@ func (m *CachedRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RoutingHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RoutingHash))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe1
+	}
 	if m.OperationIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OperationIndex))
 		i--
@@ -1800,6 +1812,9 @@ func (m *CachedRow) SizeVT() (n int) {
 	}
 	if m.OperationIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OperationIndex))
+	}
+	if m.RoutingHash != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3155,6 +3170,16 @@ func (m *CachedRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 460:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoutingHash", wireType)
+			}
+			m.RoutingHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RoutingHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5234,6 +5259,16 @@ func (m *CachedRow) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 460:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoutingHash", wireType)
+			}
+			m.RoutingHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RoutingHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
