@@ -10,7 +10,7 @@ Four kinds needed no declaration by the application to go:
 | Raft heartbeats that only announce a commit, and their responses | 7 to 8 on 3 nodes, about 14 on 48 | Removed |
 | Requests of `service` beyond its 12 stages | 23 requests of about 7 frames each | 9 or 10 remain |
 | The clock probe before a write with a TTL | 5 | Kept |
-| Probes, pings and TCP acknowledgements | Not on the data path | Kept |
+| Probes, pings and TCP acknowledgements | Not on the data path | Fewer, later |
 
 ## Measurements
 
@@ -89,6 +89,29 @@ shared by all of a node's shards and by the confirmations of reads. No cheaper d
 
 ## Probes and acknowledgements
 
-These were left as they are. Probes and pings were 0 to 4 frames per action in the runs above. Their rate is bounded per connection, at about two a second, so it does not grow with the load, and
-[the balancer](balancing.md) needs the SDK's probes to avoid a paused gateway. An append and its acknowledgement use two one-way connections, so each gets a TCP acknowledgement of its own.
-Turning `TCP_QUICKACK` off [gained nothing](wake-ups.md#what-did-not-work). One connection for both directions could save them, but would change how a one-way partition is detected. That was not tried.
+These were first left as they are, because they were 0 to 4 frames per action with few, busy clients. On 24 storage machines with 2,000 clients they were not small. At 1,340 actions a second, gateways
+handled 12 frames of probes per action and 875 TLS handshakes a second. Storage nodes handled 15,000 frames of probes a second at any load.
+
+The next table has TCP segments per `chat-declared` action, from a capture on loopback: 6 storage nodes, 24 gateways, 200 clients and 130 actions a second. Each column is one run, and includes the change before it.
+
+| Segments | Before | Delayed acknowledgements | Fewer probes and connections |
+| --- | --- | --- | --- |
+| Probes of gateways, with their answers and acknowledgements | 13.2 | 13.2 | 6.1 |
+| Acknowledgements of responses | 17.2 | 17.4 | 14.4 |
+| Opening and closing connections | 3.2 | 3.4 | About 1.7 |
+| All pure acknowledgements | 38.0 | 35.2 | 29.3 |
+| All | 145.3 | 142.3 | 130.7 |
+
+**A client with few frames** had one gateway in its subset for each frame a second, and probed all of them during each action. It now has one for every 3 frames a second, and stops probing at three fresh reports.
+An action's frames then go to about three gateways, so more responses are acknowledged by the next request. Each frame still goes to the best of three. The tests of bursts, paused zones and a throttled gateway
+gave concurrency ratios of 1.15 and 1.16, as before.
+
+**Probes of storage nodes** grew with the fleet. Every gateway probed each suspect and two of its peers every 50 ms, and on machines with uneven steal time there is always a suspect. With 600 gateways it would have got 12,000 probes a second,
+which alone makes such a node slow. A longer interval would have delayed the eviction in proportion, so a sample of 15 gateways now judges the nodes. A sample for each node was rejected: when every node looks slow now and then, it sends as many probes
+as before. The other gateways still probe a node that leaves a request waiting for 100 ms, to learn of a broken link. While the storage nodes run beb1449a and the gateways do not, a fleet of 30 or more gateways cannot evict a node.
+
+**Raft's one-way connections** got a TCP acknowledgement for nearly every message. Turning `TCP_QUICKACK` off after each read had [gained no CPU time](wake-ups.md#what-did-not-work) on loopback. Before each read, it cuts
+those acknowledgements from 9.7 to 6.5 per action at the target's rate per connection. Linux acknowledges every second small segment whatever the option, so half is the limit. One connection for both
+directions could save about 3 more, but would change how a one-way partition is detected, and was not tried.
+
+An acknowledgement of a gateway's response cannot be saved in a large fleet: a connection has 2 or 3 requests a second, and TCP retransmits after 200 ms.

@@ -43,7 +43,7 @@ after `trust-survivors`. A drop does wait for the withdrawal, because the config
 that ends it needs no mark, and an outage of the log cannot leave a partition locked.
 
 **A published value replaces only a row that the gateway has had.** An invalidated row stays as a placeholder. Otherwise every written key
-would displace read ones. Values get a batch of their own only if there are more gateways than nodes, and otherwise wait for the next one.
+would displace read ones. A cache that is under a quarter full now takes the others too: one gateway of 600 reads 310 shared keys a second and hears of 700, so it warms up three times as fast. Values get a batch of their own only if there are more gateways than nodes, and otherwise wait for the next one.
 
 **Bursts are detected by each leader alone.** A signal from the log's leader would know the cluster's total, but would stop caching in
 every shard that has a write, not only in those of the burst.
@@ -133,6 +133,36 @@ position and process, so the model's rules are as before.
 | Groups without a pair, and a random node for each push | Chosen. One slow group leaves a node of every pair. Two slow groups delay a write, by up to 125 ms and once in 5 s for each node |
 
 The seeded simulation has too few nodes for groups. A build that groups from two recipients on passed its directed tests and 40 seeds with the cache.
+
+## The key that is always being written
+
+On 24 storage machines with 700 writes a second, the cache hit only 51 to 65%, and the busiest node sent 3,000 packets a second more than the mean. The first guess was cold caches, but those explain
+about 17% of misses. Reads and writes have one Zipf distribution, so the first key is written 68 times a second, and a write kept it invalid for 30 to 80 ms there. The first five keys were therefore hardly ever cached.
+At the target that sends 17,000 requests a second to one node, and those machines saturate at about 9,000 packets.
+
+| Option | Verdict |
+| --- | --- |
+| Read the key at any two replicas | Rejected. It divides the load by 1.5 |
+| Merge a gateway's concurrent reads of the key | Rejected. A gateway has 28 a second, which rarely overlap |
+| Make the log the point of commit, with the value in the invalidation | Not built. A second batch must still say that the first is effective, so the key would be invalid 40% of the time. It needs a new model |
+| Space the writes of a key by the reads that its last mark turned away | Chosen. Waiting writes share the next mark, so their throughput stays. It is only a delay before a write starts, so no rule changes |
+
+The test had the target's 80,000 requests a second and 120 nodes, with 60 gateways in place of 600: `-cache.gateways=60 -cache.stages=1340 -cache.storage=120`. The median node sends 2,200 frames a second.
+A cell has both phases of one run.
+
+| Round trip, cost of a packet | Pauses | Frames a second from the busiest node | Hits | Read p99 | Write p50 | Write p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 ms, 40 µs | None | 14,300, 13,700, which saturate it | 87%, 88% | 14 ms | 23 ms | 41, 35 ms |
+| | Always | 4,800, 5,400 | 93%, 94% | 11 ms | 23 ms | 254, 215 ms |
+| | On a busy node | 5,800, 4,800 | 92%, 93% | 12 ms | 22 ms | 257, 176 ms |
+| 0.75 ms, 5 µs | None | 9,600, 8,800 | 91%, 93% | 3.6 ms | 10 ms | 14, 13 ms |
+| | Always | 5,600, 6,900 | 93%, 94% | 3.5 ms | 10 ms | 163, 33 ms |
+| | On a busy node | 9,200, 8,900 | 91%, 93% | 3.6 ms | 10 ms | 14, 13 ms |
+
+The first version always paused, and missed the target of 25 ms where no node needed relief. So a node now pauses only for 10 s after its requests have waited 1 ms. On a slow network that gives up
+the write's target for the few most popular keys, in favor of every action that reads them.
+
+Writes that share a row's mark no longer count towards a burst, which would have left the first key uncached for 2 s whenever its writes doubled.
 
 ## Checks, and what they found
 

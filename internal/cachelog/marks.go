@@ -55,6 +55,7 @@ type Marks struct {
 	// keyCounts has the keys that were written in the window, by partition, and under ShardKey those of no held partition.
 	keyCounts       map[Key]int
 	windowStartedAt time.Time
+	pacer           pacer
 }
 
 type mark struct {
@@ -69,7 +70,10 @@ func (m *mark) hasFailed() bool {
 
 // NewMarks returns an empty table.
 func NewMarks() *Marks {
-	return &Marks{marks: map[Key]*mark{}, rowCounts: map[Key]int{}, heldUntil: map[Key]time.Time{}, keyCounts: map[Key]int{}}
+	return &Marks{
+		marks: map[Key]*mark{}, rowCounts: map[Key]int{}, heldUntil: map[Key]time.Time{}, keyCounts: map[Key]int{},
+		pacer: pacer{readCounts: map[Key]int{}, pausedUntil: map[Key]time.Time{}},
+	}
 }
 
 // Claim has the marks of one write, with the receipts that must be effective before the write is proposed.
@@ -129,6 +133,10 @@ func (m *Marks) findBurstsLocked(now time.Time, keys []Key, shardLimit int) (bur
 		if m.keyCounts[ShardKey] > shardLimit {
 			break
 		}
+		if m.marks[key] != nil && key.Row != 0 {
+			// The write shares an invalidation.
+			continue
+		}
 		m.keyCounts[partition]++
 		if m.keyCounts[partition] <= shardLimit/2 {
 			m.keyCounts[ShardKey]++
@@ -160,25 +168,30 @@ func (m *Marks) addHolderLocked(key Key, invalidate func(Key) *Receipt) *Receipt
 }
 
 // Release must wait until the write of claim has applied, or can no longer apply in this term.
-func (m *Marks) Release(claim Claim) {
+func (m *Marks) Release(now time.Time, claim Claim) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for key := range claim {
-		m.removeHolderLocked(key)
+		m.removeHolderLocked(now, key)
 	}
 }
 
-func (m *Marks) removeHolderLocked(key Key) {
+func (m *Marks) removeHolderLocked(now time.Time, key Key) {
 	m.marks[key].holderCount--
 	if m.marks[key].holderCount > 0 {
 		return
 	}
 	delete(m.marks, key)
-	if partition := key.GetPartition(); key.Row != 0 {
+	partition := key.GetPartition()
+	if key.Row != 0 {
+		m.pacer.startPause(now, key)
 		m.rowCounts[partition]--
 		if m.rowCounts[partition] == 0 {
 			delete(m.rowCounts, partition)
 		}
+	}
+	if m.marks[partition] == nil && m.rowCounts[partition] == 0 {
+		m.pacer.startPause(now, partition)
 	}
 }
 
@@ -186,13 +199,13 @@ func (m *Marks) expireHoldsLocked(now time.Time) {
 	maps.DeleteFunc(m.heldUntil, func(key Key, heldUntil time.Time) bool {
 		isExpired := !now.Before(heldUntil)
 		if isExpired {
-			m.removeHolderLocked(key)
+			m.removeHolderLocked(now, key)
 		}
 		return isExpired
 	})
 }
 
-// IsMarked reports whether a mark covers the row with key, or any row of the partition with key.
+// IsMarked reports whether a mark covers the row with key, or any row of the partition with key. It counts the call as a read.
 func (m *Marks) IsMarked(now time.Time, key Key) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -200,5 +213,13 @@ func (m *Marks) IsMarked(now time.Time, key Key) bool {
 		return false
 	}
 	m.expireHoldsLocked(now)
-	return m.marks[ShardKey] != nil || m.marks[key.GetPartition()] != nil || m.marks[key] != nil || m.rowCounts[key] > 0
+	switch {
+	case m.marks[key] != nil || m.rowCounts[key] > 0:
+		m.pacer.readCounts[key]++
+	case m.marks[key.GetPartition()] != nil:
+		m.pacer.readCounts[key.GetPartition()]++
+	default:
+		return m.marks[ShardKey] != nil
+	}
+	return true
 }

@@ -38,7 +38,7 @@ func TestMarkLastsUntilItsLastWriteAndSharesItsInvalidation(t *testing.T) {
 		if !m.IsMarked(m.now, row) || !m.IsMarked(m.now, partition) || m.IsMarked(m.now, other) {
 			t.Fatalf("marks=%v, expected the row and a part of its partition", m.marks)
 		}
-		m.Release(claim)
+		m.Release(m.now, claim)
 	}
 	if len(m.marks)+len(m.rowCounts) > 0 {
 		t.Errorf("marks=%v and row_counts=%v after the last release", m.marks, m.rowCounts)
@@ -54,7 +54,7 @@ func TestBurstHoldsItsPartitionOrShard(t *testing.T) {
 		m := &testMarks{Marks: NewMarks()}
 		for index := range 10_000 {
 			m.now = m.now.Add(time.Millisecond)
-			m.Release(m.acquire(newKey(fmt.Append(nil, index))))
+			m.Release(m.now, m.acquire(newKey(fmt.Append(nil, index))))
 		}
 		if len(m.appended) > minShardKeysPerWindow+1 || slices.Index(m.appended, held) != len(m.appended)-1 {
 			t.Errorf("held=%v: %d keys are appended, expected only those before the held one", held, len(m.appended))

@@ -1,6 +1,9 @@
 package storage
 
 import (
+	"time"
+
+	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/invalidation"
 	"github.com/kiwave/kvgate/internal/storage/replica"
@@ -31,6 +34,10 @@ func (n *Node) newInvalidationService() *invalidation.Service {
 type invalidationHost struct{ *Node }
 
 func (n invalidationHost) CanAppend() bool { return n.canAppend() }
+
+func (n invalidationHost) GetQueueDelay() time.Duration {
+	return n.admission.GetDelay(time.Now(), admission.Queue)
+}
 
 func (n invalidationHost) SubmitWrite(member *replica.Replica, write *replica.Write) {
 	member.SubmitWrite(write)

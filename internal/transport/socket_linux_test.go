@@ -99,10 +99,13 @@ func TestOneWayMessagesShareAcknowledgements(t *testing.T) {
 	calls := make(chan *Call, 1)
 	_, address := startServerOn(t, TCP, func(call *Call) { calls <- call }, ServerOptions{})
 	conn := dialRaw(t, TCP, address)
-	for range messageCount {
+	for index := range messageCount {
 		_, err := conn.Write(encodeFrame(kindOneWay, 0, 0, make([]byte, 100)))
 		requireError(t, err, nil)
-		<-calls
+		if <-calls; index < 2 {
+			// The server's preface makes Linux delay acknowledgements, until its timer sends one.
+			time.Sleep(100 * time.Millisecond)
+		}
 	}
 	var info *unix.TCPInfo
 	var infoErr error

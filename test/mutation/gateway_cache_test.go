@@ -26,8 +26,8 @@ var cacheMutations = []mutation{
 		markedWritePath, "found && stored.(*termMarks).IsMarked(time.Now(), key)", "found && stored == key",
 	}}},
 	{"cache_release_before_apply", cachedReadPromises, []substitution{
-		{markedWritePath, "\t\tmarks.Release(claim)\n", ""},
-		{markedWritePath, "write, claim, startedAt) })", "write, claim, startedAt); marks.Release(claim) })"},
+		{markedWritePath, "\t\tmarks.Release(time.Now(), claim)\n", ""},
+		{markedWritePath, "write, claim, startedAt) })", "write, claim, startedAt); marks.Release(time.Now(), claim) })"},
 	}},
 	{"cache_withdraw_without_invalidation", cachedReadPromises, []substitution{{
 		"internal/storage/invalidation/grants.go", "changeSet{keys: []cachelog.Key{cachelog.ShardKey}}", "changeSet{keys: []cachelog.Key{}}",

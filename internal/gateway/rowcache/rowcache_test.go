@@ -175,3 +175,21 @@ func FuzzApply(f *testing.F) {
 		New(1000).Apply(tail.BuildUpdate(update.Generation, &wire.CachePosition{}, true))
 	})
 }
+
+func TestPublishedRowIsStoredUnreadOnlyInANearlyEmptyCache(t *testing.T) {
+	c := newTestCache(4 * (partitionOverheadBytes + rowOverheadBytes))
+	batch := &wire.CacheBatch{}
+	for _, sortKey := range []string{"a", "b"} {
+		batch.Values = append(batch.Values, &wire.CachedRow{
+			NamespaceId: 1, PartitionKey: testPartition.Key, RoutingHash: testPartition.RoutingHash, SortKey: []byte(sortKey), Version: 1,
+		})
+	}
+	c.Apply(&wire.CacheUpdate{Position: 2, Batches: []*wire.CacheBatch{batch}})
+	if !c.finishLookup(c.startLookup(newGet("a")), 1, 2) || c.finishLookup(c.startLookup(newGet("b")), 1, 2) {
+		t.Errorf("rows=%v, expected only the first", c.rows)
+	}
+	ranges := &wire.CacheBatch{RangeBounds: []uint64{testPartition.RoutingHash, testPartition.RoutingHash}}
+	if c.Apply(&wire.CacheUpdate{Position: 3, Batches: []*wire.CacheBatch{ranges}}); c.finishLookup(c.startLookup(newGet("a")), 1, 2) {
+		t.Error("stale read: the row has outlasted the invalidation of its shard")
+	}
+}

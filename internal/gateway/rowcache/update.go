@@ -92,13 +92,17 @@ func (c *Cache) applyBatchLocked(position uint64, batch *wire.CacheBatch) {
 		}
 	}
 	for _, value := range batch.Values {
-		owner := Partition{NamespaceID: value.NamespaceId, Key: value.PartitionKey}
-		// A row that the gateway has never read would only displace others.
-		if previous := c.findRowLocked(owner, value.SortKey, false); previous != nil && !previous.isValid() {
-			owner.RoutingHash = previous.partition.routingHash
-			fill := Fill{Partition: owner, SortKey: value.SortKey, Value: value.Value, Version: value.Version}
-			c.storeLocked(cachelog.NewRowKey(value), fill).isUsed.Store(previous.isUsed.Load())
-		}
+		c.storePublishedLocked(value)
+	}
+}
+
+// storePublishedLocked stores a row that the gateway has never read only in a nearly empty cache, where it displaces none.
+func (c *Cache) storePublishedLocked(value *wire.CachedRow) {
+	owner := Partition{NamespaceID: value.NamespaceId, Key: value.PartitionKey, RoutingHash: value.RoutingHash}
+	previous := c.findRowLocked(owner, value.SortKey, false)
+	if previous == nil && c.sizeBytes.Load() < c.capacityBytes/4 || previous != nil && !previous.isValid() {
+		fill := Fill{Partition: owner, SortKey: value.SortKey, Value: value.Value, Version: value.Version}
+		c.storeLocked(cachelog.NewRowKey(value), fill).isUsed.Store(previous != nil && previous.isUsed.Load())
 	}
 }
 

@@ -45,7 +45,7 @@ func (s *Service) publishRows(member *replica.Replica, term uint64, request *wir
 		}
 		row := &wire.CachedRow{
 			NamespaceId: request.NamespaceId, PartitionKey: call.Operation.PartitionKey, SortKey: call.Operation.SortKey,
-			Value: call.Result.Value, Version: call.Result.Version,
+			Value: call.Result.Value, Version: call.Result.Version, RoutingHash: call.Hash,
 		}
 		var generation uint64
 		generation, row.InvalidatedAt, _ = claim.FindReceipt(cachelog.NewRowKey(row)).GetOutcome()

@@ -11,6 +11,7 @@ package invalidation
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,6 +27,10 @@ import (
 
 // maintenanceInterval separates the checks of the grants, and of the log's leadership and its silent nodes.
 const maintenanceInterval = 100 * time.Millisecond
+
+// Writes observe the pauses of cachelog.Marks for pacingDuration after requests have waited busyQueueDelay for the node. A node with
+// spare capacity serves the uncached reads instead, so its writes stay fast.
+const busyQueueDelay, pacingDuration = time.Millisecond, 10 * time.Second
 
 // Config describes the local node to its Service. Only Loops may be nil.
 type Config struct {
@@ -55,6 +60,8 @@ type Host interface {
 	FindAddress(member *wire.Node) string
 	// CanAppend reports whether the disk has room for a log entry.
 	CanAppend() bool
+	// GetQueueDelay returns the recent mean wait of requests for the node.
+	GetQueueDelay() time.Duration
 	// SubmitWrite continues with a write, or the part of one, that InterceptWrite has taken.
 	SubmitWrite(member *replica.Replica, write *replica.Write)
 }
@@ -69,6 +76,8 @@ type Service struct {
 	wake     lifecycle.Signal
 	// marks has the *termMarks of each shard ID, and grantChanges the IDs of the shards with a change in progress.
 	marks, grantChanges sync.Map
+	// pacesUntil is an uptime.
+	pacesUntil atomic.Int64
 
 	leaderMutex sync.Mutex
 	// leader is nil, or the last one that has started.
@@ -103,6 +112,9 @@ func (s *Service) Run() {
 			grants = state.Config.BuildCacheGrants()
 		}
 		s.updateGrants(grants)
+		if s.host.GetQueueDelay() >= busyQueueDelay {
+			s.pacesUntil.Store(int64(s.config.Scope.GetUptime() + pacingDuration))
+		}
 		if current := s.getLeader(false); current != nil {
 			current.expireWaiters(time.Now())
 		}

@@ -13,7 +13,11 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-const invalidationRetryAfter = 100 * time.Millisecond
+const (
+	invalidationRetryAfter = 100 * time.Millisecond
+	// maxPauseWait leaves time for the write that precedes the longest pause.
+	maxPauseWait = cachelog.MaxPause + 50*time.Millisecond
+)
 
 // termMarks is the marks of one leadership. A later one must not share their invalidations, because another leader may have served
 // fills in between.
@@ -127,7 +131,7 @@ func (s *Service) InterceptWrite(member *replica.Replica, write *replica.Write) 
 	}
 	marked, unmarked := splitWrite(write, func(operation *wire.Operation) bool { return markedPartitions[string(operation.PartitionKey)] })
 	marked.Request.CacheChange = &wire.CacheChange{}
-	s.submitMarked(member, marked, changes)
+	s.submitAfterPause(member, marked, changes)
 	if unmarked != nil {
 		s.host.SubmitWrite(member, unmarked)
 	}
@@ -171,6 +175,29 @@ func splitWrite(write *replica.Write, isSelected func(*wire.Operation) bool) (se
 	return buildPart(true), buildPart(false)
 }
 
+// submitAfterPause is submitMarked, once the gateways have had time to use the rows since their last write. It does not block.
+func (s *Service) submitAfterPause(member *replica.Replica, write *replica.Write, changes changeSet) {
+	startedAt := time.Now()
+	latest := startedAt.Add(min(maxPauseWait, write.Deadline.Sub(startedAt)/4))
+	getPause := func(now time.Time) time.Duration {
+		stored, found := s.marks.Load(member.ShardID)
+		if !found || s.config.Scope.GetUptime() >= time.Duration(s.pacesUntil.Load()) {
+			return 0
+		}
+		return min(stored.(*termMarks).GetPause(now, changes.keys), latest.Sub(now))
+	}
+	pause := getPause(startedAt)
+	if pause <= 0 || !s.config.Scope.Spawn(func() {
+		for pause > 0 && s.config.Scope.Sleep(pause) {
+			pause = getPause(time.Now())
+		}
+		write.InvalidationWait = time.Since(startedAt)
+		s.submitMarked(member, write, changes)
+	}) {
+		s.submitMarked(member, write, changes)
+	}
+}
+
 // submitMarked marks changes, and submits write once their invalidations are effective. It completes the request's CacheChange.
 func (s *Service) submitMarked(member *replica.Replica, write *replica.Write, changes changeSet) {
 	current := member.GetLeadership()
@@ -191,7 +218,7 @@ func (s *Service) submitMarked(member *replica.Replica, write *replica.Write, ch
 	write.Request.CacheChange.IsMarked = true
 	finish := write.Finish
 	write.Finish = func(results []*wire.Result) {
-		marks.Release(claim)
+		marks.Release(time.Now(), claim)
 		// After any other outcome, an entry of the write may still apply under a later leader.
 		if !slices.ContainsFunc(results, func(result *wire.Result) bool { return result.Code != wire.CodeOK }) {
 			s.startPublication(member, current.Term, write.Request, claim, changes.gets)
@@ -223,7 +250,7 @@ func (s *Service) submitWhenEffective(member *replica.Replica, write *replica.Wr
 		case <-ctx.Done():
 		}
 	}
-	write.InvalidationWait = time.Since(startedAt)
+	write.InvalidationWait += time.Since(startedAt)
 	s.config.Metrics.Wait.Observe(write.InvalidationWait.Seconds())
 	if isEffective(claim) {
 		s.host.SubmitWrite(member, write)

@@ -179,3 +179,30 @@ func TestCacheHitsUnderSharedWrites(t *testing.T) {
 		}
 	})
 }
+
+// The writes overlap, so without pauses the row would stay marked, and every read would go to its leader.
+func TestBusyLeaderKeepsAPopularRowCachedBetweenWrites(t *testing.T) {
+	options := sim.Options{GatewayCount: 4, NetworkLatency: time.Millisecond, OmitsSyncedCopies: true}
+	runCacheScenario(t, options, func(t *testing.T, s cacheScenario) {
+		load := &sharedLoad{cacheScenario: s}
+		var calls sync.WaitGroup
+		stopWrites := s.startLoop(10*time.Millisecond, func() {
+			calls.Go(func() { load.execute("g0", &load.writeTimes, newPut(formatSharedKey(0), "", "")) })
+		})
+		stopReads := s.startLoop(2*time.Millisecond, func() {
+			for _, name := range s.GatewayNames() {
+				calls.Go(func() { load.readKeys(name, "user", make([]uint64, 10)) })
+			}
+		})
+		time.Sleep(time.Second)
+		stopWrites()
+		stopReads()
+		calls.Wait()
+		hitCount, missCount := s.counter.CountCacheReads("hit"), s.counter.CountCacheReads("miss")
+		if slowest := slices.Max(load.writeTimes); hitCount < missCount || slowest > 400*time.Millisecond {
+			t.Errorf("hit_count=%d, miss_count=%d and a write of %s, expected mostly hits and at most 400ms", hitCount, missCount, slowest)
+		}
+	}, disableController, func(_ string, config *node.StorageConfig) {
+		config.Network = simnet.NewProcessor(config.Network, simnet.Costs{Call: 200 * time.Microsecond}, 1)
+	})
+}
