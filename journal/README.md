@@ -24,6 +24,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Overload: one decision per action, one loop per server](overload.md)
 - [The control loop: demand from starts, admission at the rate of a window](overload-loop.md)
 - [One fair queue for the work that shedding cannot control](fair-queue.md)
+- [Shedding for one storage node of many](local-shedding.md)
 - [Levels against server-issued credits](credits.md)
 - [One ledger for calls and bytes](limits.md)
 - [One overload controller per client process](client-overload.md)

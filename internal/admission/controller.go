@@ -28,6 +28,7 @@ type Controller struct {
 	windowStart time.Time
 	demand      demandMeter
 	flows       flowTable
+	starts      startTable
 	delays      [resourceCount]delayMeter
 	// timeoutSlack averages 1 - minDelayLimit/limit over the requests, where limit is what a request's timeout allows.
 	timeoutSlack decayingMean
@@ -40,6 +41,7 @@ type Controller struct {
 	debtRatio float64
 
 	isOverloaded   bool
+	overloadedAt   time.Time
 	lastSheddingAt time.Time
 	// learnedFor is how long the usual demand has been measured, up to usualTimeConstant.
 	learnedFor time.Duration
@@ -88,6 +90,9 @@ func (c *Controller) RecordWork(now time.Time, info *RequestInfo, work Work) {
 	request := traffic{
 		cost: cost, calls: calls, requests: 1, starts: starts, actions: info.countActions(),
 		offeredStarts: starts * offeredCount, offeredCost: cost * offeredCount,
+	}
+	if c.starts.record(info) {
+		request.offeredLocalCost = request.offeredCost
 	}
 	if c.demand.window.addTraffic(1, &request); offeredCount > 1 || !c.isOverloaded {
 		c.demand.sampleCount += starts / offeredCount

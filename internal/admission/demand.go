@@ -25,6 +25,8 @@ type traffic struct {
 	starts, offeredStarts, offeredCost float64
 	// actions sums RequestInfo.countActions.
 	actions float64
+	// offeredLocalCost is the part of offeredCost from the actions whose first request reached this server.
+	offeredLocalCost float64
 }
 
 // addTraffic multiplies every sum by decay, and adds other.
@@ -32,6 +34,7 @@ func (t *traffic) addTraffic(decay float64, other *traffic) {
 	t.cost, t.calls, t.requests = t.cost*decay+other.cost, t.calls*decay+other.calls, t.requests*decay+other.requests
 	t.starts, t.offeredStarts, t.actions = t.starts*decay+other.starts, t.offeredStarts*decay+other.offeredStarts, t.actions*decay+other.actions
 	t.offeredCost = t.offeredCost*decay + other.offeredCost
+	t.offeredLocalCost = t.offeredLocalCost*decay + other.offeredLocalCost
 }
 
 // demandMeter measures all the traffic of a server. Rates are per second.

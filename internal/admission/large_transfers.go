@@ -18,6 +18,9 @@ func (c *Controller) RecordResponse(now time.Time, info *RequestInfo, work Work)
 	c.closeDueWindowLocked(now)
 	c.demand.window.cost += float64(cost)
 	c.demand.window.offeredCost += float64(cost) * offeredCount
+	if c.starts.record(info) {
+		c.demand.window.offeredLocalCost += float64(cost) * offeredCount
+	}
 	c.flows.record(info, float64(cost), 0, offeredCount*c.windowWeight)
 }
 

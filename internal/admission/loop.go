@@ -34,6 +34,7 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 	c.closeDemandWindowsLocked(now, elapsed, isHealthy)
 	if !c.isOverloaded && !c.config.Disabled && c.detectOverloadLocked(elapsed) {
 		c.isOverloaded, c.lastSheddingAt = true, now
+		c.overloadedAt = now
 		// The usual rate has followed the start of this overload, which would hide the next one. That of the flows lags behind it.
 		c.demand.usualArrivalRate = min(c.demand.usualArrivalRate, c.flows.total.usualArrivalRate)
 	}
@@ -44,6 +45,7 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 	}
 	if report != nil {
 		report.HasDebt, report.CreatedAt, c.lastSheddingAt = c.debtRatio > 1/significantRatio, now, now
+		report.LocalShare = c.computeLocalShareLocked(now, report)
 	}
 	c.report.Store(report)
 }

@@ -27,6 +27,8 @@ type Report struct {
 	Levels []float32
 	// HasDebt means that the ratio of Controller.ObserveCompactionLoad is near or above its target.
 	HasDebt bool
+	// LocalShare is Locality.LoadShare.
+	LocalShare float32
 	// CreatedAt is on the clock of the process that holds the report.
 	CreatedAt time.Time
 }

@@ -58,6 +58,9 @@ func (s Shedding) Max(other Shedding) Shedding {
 	return Shedding{max(s.Level, other.Level), max(s.RunningLevel, other.RunningLevel), s.IsHotPartition || other.IsHotPartition}
 }
 
+// GetFraction returns the fraction of the new actions that s admits.
+func (s Shedding) GetFraction() float64 { return math.Exp(-float64(s.Level)) }
+
 // Refuses reports whether s excludes info.
 func (s Shedding) Refuses(now time.Time, info *RequestInfo) bool {
 	level := s.Level

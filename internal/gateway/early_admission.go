@@ -44,5 +44,5 @@ func (g *Gateway) findEarlyRefusal(now time.Time, header *wire.Request, callCoun
 	}
 	view := g.view.Load()
 	info := view.newRequestInfo(header)
-	return g.findRefusal(now, &info, g.computeShedLevels(now, view, &info, nil), timeout)
+	return g.findRefusal(now, &info, g.computeShedLevels(now, view, &info, &nodeSet{}), timeout)
 }

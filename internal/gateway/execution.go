@@ -20,6 +20,8 @@ type execution struct {
 	namespace *wire.Namespace
 	callCount int
 	info      admission.RequestInfo
+	// leaders is the result of findLeaders.
+	leaders nodeSet
 	// level is the shedding level under which the request was admitted.
 	level      float32
 	resources  resources

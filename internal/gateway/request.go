@@ -148,7 +148,8 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	e.namespace = namespace
 	request.ShardKey = namespace.ShardKey
 	e.info = view.newRequestInfo(request)
-	shedding, timeout := g.computeShedLevels(now, view, &e.info, request), e.deadline.Sub(now)
+	e.findLeaders(now, view)
+	shedding, timeout := g.computeShedLevels(now, view, &e.info, &e.leaders), e.deadline.Sub(now)
 	g.levels.RecordShedding(now, e.info.Flow, shedding.applied)
 	if cause, refusal := g.findRefusal(now, &e.info, shedding, timeout); refusal != nil {
 		e.countRefusals(cause, callCount)

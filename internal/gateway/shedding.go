@@ -63,54 +63,6 @@ func (v *view) newRequestInfo(request *wire.Request) admission.RequestInfo {
 	return info
 }
 
-// verdict is the shedding that applies to one request.
-type verdict struct {
-	// own is that of the gateway's controller, and applied the highest that concerns the request.
-	own, applied admission.Shedding
-	// advised is what the client may apply to further requests of the flow, whatever their keys.
-	advised admission.Shedding
-	// storageLevel is the part of advised.Level that every gateway applies.
-	storageLevel float32
-}
-
-// computeShedLevels combines the levels of the gateway and of the storage nodes. A named action can reach any leader
-// later, so all of them count. For a standalone request, only those that lead the shards of its operations do. A node
-// without a leadership was often evicted, and its delay describes that fault. It counts only for its compaction debt,
-// which it reports when a quorum may need it.
-func (g *Gateway) computeShedLevels(now time.Time, view *view, info *admission.RequestInfo, request *wire.Request) verdict {
-	own := g.admission.GetReport().Lookup(now, &info.Flow)
-	result := verdict{own, own, own, 0}
-	if now.Sub(g.startedAt) >= time.Duration(g.storageSheddingUntil.Load()) {
-		return result
-	}
-	var lowest, highest admission.Shedding
-	isLeader, isFirst := view.markLeaders(), true
-	for index, node := range view.nodes {
-		report := node.report.Load()
-		if !isLeader[index] && (report == nil || !report.HasDebt) {
-			continue
-		}
-		shedding := report.Lookup(now, &info.Flow)
-		if highest = highest.Max(shedding); isFirst || shedding.Level < lowest.Level {
-			lowest, isFirst = shedding, false
-		}
-	}
-	if !info.IsStandalone {
-		return verdict{own, own.Max(highest), own.Max(highest), highest.Level}
-	}
-	previousNode := noNode
-	for _, operation := range request.Operations {
-		route := view.table.FindRoute(operation.RoutingHash(request.ShardKey))
-		if nodeIndex := view.findNode(route.LeaderNodeID); nodeIndex != noNode && nodeIndex != previousNode {
-			result.applied, previousNode = result.applied.Max(view.nodes[nodeIndex].report.Load().Lookup(now, &info.Flow)), nodeIndex
-		}
-	}
-	if result.advised, result.storageLevel = own.Max(lowest), lowest.Level; result.applied.IsHotPartition {
-		result.advised = result.applied
-	}
-	return result
-}
-
 // findRefusal returns the cause and the result of a refusal, or nil. timeout is the remaining time.
 func (g *Gateway) findRefusal(now time.Time, info *admission.RequestInfo, shedding verdict, timeout time.Duration) (cause string, refusal *wire.Result) {
 	switch {
@@ -132,16 +84,6 @@ var (
 	storageOverloadRefusal = wire.NewRefusal(wire.CodeOverloaded, admission.RetryAfter, "storage is overloaded: "+causeOverload)
 )
 
-// recordStorageReport keeps what node returned with a response. report is nil if the node sheds nothing.
-func (g *Gateway) recordStorageReport(now time.Time, node *storageNode, report *wire.ShedReport) {
-	if report != nil {
-		node.report.Store(&admission.Report{Keys: report.Keys, Levels: report.Levels, HasDebt: report.HasDebt, CreatedAt: now})
-		g.storageSheddingUntil.Store(int64(now.Sub(g.startedAt) + admission.ReportLifetime))
-	} else if node.report.Load() != nil {
-		node.report.Store(nil)
-	}
-}
-
 // describeAction adds to a storage request what the node needs to charge the action's flow.
 func (e *execution) describeAction(request *wire.Request) {
 	request.ActionId, request.Priority, request.ActionInProgress = e.info.ActionID, e.info.Priority, e.info.InProgress
@@ -156,7 +98,7 @@ func (e *execution) describeAction(request *wire.Request) {
 func (e *execution) buildLoad(now time.Time) *wire.Load {
 	g := e.gateway
 	view := g.view.Load()
-	shedding := g.computeShedLevels(now, view, &e.info, e.request)
+	shedding := g.computeShedLevels(now, view, &e.info, &e.leaders)
 	g.levels.RecordShedding(now, e.info.Flow, shedding.applied)
 	return e.addShedding(g.getLoad(now), view, shedding)
 }

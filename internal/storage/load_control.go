@@ -61,5 +61,5 @@ func convertReport(report *admission.Report) *wire.ShedReport {
 	if report == nil {
 		return nil
 	}
-	return &wire.ShedReport{Keys: report.Keys, Levels: report.Levels, HasDebt: report.HasDebt}
+	return &wire.ShedReport{Keys: report.Keys, Levels: report.Levels, HasDebt: report.HasDebt, LocalShare: report.LocalShare}
 }

@@ -456,6 +456,7 @@ func (m *ShedReport) CloneVT() *ShedReport {
 	}
 	r := new(ShedReport)
 	r.HasDebt = m.HasDebt
+	r.LocalShare = m.LocalShare
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1285,6 +1286,9 @@ func (this *ShedReport) EqualVT(that *ShedReport) bool {
 		}
 	}
 	if this.HasDebt != that.HasDebt {
+		return false
+	}
+	if this.LocalShare != that.LocalShare {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2836,6 +2840,14 @@ func (m *ShedReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LocalShare != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.LocalShare))))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x95
+	}
 	if m.HasDebt {
 		i--
 		if m.HasDebt {
@@ -3750,6 +3762,9 @@ func (m *ShedReport) SizeVT() (n int) {
 	}
 	if m.HasDebt {
 		n += 2
+	}
+	if m.LocalShare != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7575,6 +7590,17 @@ func (m *ShedReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasDebt = bool(v != 0)
+		case 530:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LocalShare", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.LocalShare = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11974,6 +12000,17 @@ func (m *ShedReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasDebt = bool(v != 0)
+		case 530:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LocalShare", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.LocalShare = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,59 @@
+package admission
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+func TestLocalityAdmitsTheSameLoadAndNoFewerActions(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 10_000 {
+		locality := Locality{ActionShare: math.Exp(-5 * random.Float64()), LoadShare: random.Float64()}
+		shedding := Shedding{Level: 3 * random.Float32()}
+		remote := locality.ShedRemote(shedding).GetFraction()
+		local := locality.ShedLocal(shedding, remote).GetFraction()
+		load := locality.LoadShare*local + (1-locality.LoadShare)*remote
+		actions := locality.ActionShare*local + (1-locality.ActionShare)*remote
+		if expected := shedding.GetFraction(); math.Abs(load-expected) > 1e-3 || actions < expected-1e-3 {
+			t.Fatalf("%+v admits %.4f of the load and %.4f of the actions, expected %.4f", locality, load, actions, expected)
+		}
+	}
+}
+
+func TestLocalityChangesNothingWithoutAGain(t *testing.T) {
+	shedding, hot := Shedding{Level: 1, RunningLevel: 0.5}, Shedding{Level: 1, IsHotPartition: true}
+	for locality, expected := range map[Locality]Shedding{
+		{ActionShare: 0.1}: shedding, {LoadShare: 0.9}: shedding, {0.5, 0.4}: shedding, {0.1, math.NaN()}: shedding, {0.1, 2}: shedding, {0.1, 0.9}: hot,
+	} {
+		if remote, local := locality.ShedRemote(expected), locality.ShedLocal(expected, 1); remote != expected || local != expected {
+			t.Errorf("%+v gives remote=%+v and local=%+v, expected %+v", locality, remote, local, expected)
+		}
+	}
+}
+
+func TestReportHasTheLoadShareOfLocalActions(t *testing.T) {
+	controller, now := New(Config{}), time.Now()
+	// Each millisecond a local action makes 1 and then 2 calls, and a remote one makes 1.
+	runActions := func(duration, delay time.Duration) {
+		for range duration / time.Millisecond {
+			now = now.Add(time.Millisecond)
+			actionID := uint64(now.UnixMilli()) * 4
+			controller.RecordWork(now, &RequestInfo{ActionID: actionID}, Work{Calls: 1})
+			controller.RecordWork(now, &RequestInfo{ActionID: actionID, InProgress: true}, Work{Calls: 2})
+			controller.RecordWork(now, &RequestInfo{ActionID: actionID + 2, InProgress: true}, Work{Calls: 1})
+			controller.ObserveDelay(now, Reads, delay)
+		}
+	}
+	runActions(5*time.Second, time.Millisecond)
+	runActions(3*time.Second, time.Second)
+	if report := controller.GetReport(); report == nil || math.Abs(float64(report.LocalShare)-0.75) > 0.01 {
+		t.Fatalf("report=%+v, expected LocalShare=0.75", report)
+	}
+	controller.ObserveCompactionLoad(2)
+	runActions(10*time.Millisecond, time.Second)
+	if report := controller.GetReport(); report == nil || report.LocalShare != 0 {
+		t.Fatalf("report=%+v, expected LocalShare=0 with a compaction debt", report)
+	}
+}

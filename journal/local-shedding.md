@@ -1,0 +1,36 @@
+# Shedding for one storage node of many
+
+## Problem
+
+A gateway applied the highest level of any storage node to every new action. On 3 nodes that is right, since every action reaches all of them. In
+[the rehearsal](rehearsal.md), two or three of 24 machines lost 40 to 60% of their CPU time to the hypervisor at any moment. Each time one of them shed for a second, a
+fifth of **all** actions was refused, although with a shard key only one in 24 belonged to it. That refused 1 to 2% of the actions at a third of the capacity, and 120 machines
+would have five times as many such seconds. It also held every node to the throughput of the slowest.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Apply a node's level only to the actions whose first request reaches it | Rejected: a node that actions reach only later, such as the leader of a shared key, could not shed at all |
+| Apply it to the others too, less a constant | Rejected on paper: without locality the loop would need a correction of 2 out of its maximum of 3, and would begin to break running actions |
+| The SDK repeats the first request's routing hash | Rejected: it changes the SDK, the sidecar and the HTTP action token |
+| The node measures its local share, from a table of the action IDs whose first request it saw (chosen) | One new field. A node of the previous release reports 0, which gives the previous rule |
+
+Let a node want the fraction *f* of its load. Its local actions are the share *p* of all actions, which the gateway estimates from the fan-out of first requests, and bring the share *s* of the load.
+Remote actions are admitted at *f* times the lower of *s/p* and (1-*p*)/(1-*s*), and local ones take the rest. With *s* = *p*, as without a shard key on 3 nodes, nothing changes.
+A first formula lacked the bound *s/p*. At *p* = 0.9 and *s* = 0.95 it would have halved what clients refuse by themselves, to gain 5% of goodput.
+
+## Measurements
+
+These are in virtual time, with the real servers on modelled CPUs, `chat-declared`, 12 storage nodes and a timeout of 2 s. A cell has three seeds, and the runs are not deterministic.
+
+| A burst of 5 times the nominal capacity, for 6 s | Goodput over that capacity | p99 of the admitted actions, s | Timeouts |
+| --- | --- | --- | --- |
+| The highest level | 1.02, 0.82, 1.04; again 0.87, 0.98, 0.92 | 1.0, 1.2, 1.3; 1.0, 1.0, 1.4 | 0 |
+| Local actions first | 1.36, 1.38, 1.31 | 1.8, 1.6, 1.5 | 8, 0, 0 |
+| The same, but not in the first second of a surge (kept) | 1.01, 1.27, 1.07 | 0.9, 1.1, 1.2 | 0 |
+
+The wrong guess was that the rule could apply at all times. At the start of a burst the first node that detects it protects the others, which need some hundred milliseconds more.
+
+When one node lost 80% of its CPU time at 60% of the capacity, 94.5, 90.0 and 100% of the actions succeeded before, and 99.5, 100 and 97.8% after.
+In one run each with undeclared `chat`, a burst's goodput went from 0.72 to 0.81 on 12 nodes, and from 0.79 to 0.76 on 3, which is within the noise.
