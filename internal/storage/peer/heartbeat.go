@@ -20,6 +20,9 @@ func (p *Peer) requestHeartbeat() {
 	p.probe.Notify()
 }
 
+// GetHeartbeatInterval returns Config.HeartbeatInterval.
+func (s *Set) GetHeartbeatInterval() time.Duration { return s.config.HeartbeatInterval }
+
 func (p *Peer) runHeartbeats() {
 	defer func() { p.links.Load().close() }()
 	timer := time.NewTimer(0)

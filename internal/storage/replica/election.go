@@ -68,7 +68,7 @@ func (r *Replica) postponeCampaign() { r.following.campaigns.Postpone(r.now, r.d
 
 func (r *Replica) scheduleFirstCampaign() {
 	if r.GetDescriptor().Replicas[0].Id == r.ID {
-		r.following.campaigns.SetPlannedLeader()
+		r.following.campaigns.SetPlannedLeader(r.config.Peers.GetHeartbeatInterval())
 	} else {
 		r.following.campaigns.DelayFirstCampaign(r.config.Scope.GetUptime() + bootstrapCampaignDelay)
 	}

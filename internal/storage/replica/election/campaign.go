@@ -40,10 +40,10 @@ type CampaignTimer struct {
 	backoff time.Duration
 	// firstCampaignAt delays the voters of a new shard that are not its planned leader.
 	firstCampaignAt time.Duration
-	// isPlannedLeader is set until the planned leader of a new shard first finds a live quorum.
-	isPlannedLeader bool
-	lostLeaderID    uint64
-	hadLiveQuorum   bool
+	// plannedDelay is 0 unless the planned leader of a new shard has yet to find a live quorum.
+	plannedDelay  time.Duration
+	lostLeaderID  uint64
+	hadLiveQuorum bool
 	// voterEpochSum is the last argument of ObserveVoters.
 	voterEpochSum uint64
 	// takeoverAt is 0 unless the replica waits to replace an evicted leader, and never before minTakeoverAt.
@@ -56,8 +56,11 @@ func (t *CampaignTimer) GetCampaignTime() time.Duration { return t.campaignAt }
 // DelayFirstCampaign applies when a quorum is first found live.
 func (t *CampaignTimer) DelayFirstCampaign(until time.Duration) { t.firstCampaignAt = until }
 
-// SetPlannedLeader makes the first campaign start as soon as a quorum is live. The other voters must delay theirs.
-func (t *CampaignTimer) SetPlannedLeader() { t.isPlannedLeader = true }
+// SetPlannedLeader makes the first campaign wait for no turn, since the other voters delay theirs. It starts heartbeatInterval
+// after a quorum is live, because a voter sends no vote until it has found the candidate live too.
+func (t *CampaignTimer) SetPlannedLeader(heartbeatInterval time.Duration) {
+	t.plannedDelay = heartbeatInterval
+}
 
 // Postpone gives the votes of an election in progress time to reach the disks.
 func (t *CampaignTimer) Postpone(now time.Duration, candidate Candidate) {
@@ -93,9 +96,9 @@ func (t *CampaignTimer) ObserveVoters(now time.Duration, hasLiveQuorum bool, vot
 	if hasLiveQuorum && (!t.hadLiveQuorum || isBackoffOutdated) {
 		t.backoff = 0
 		t.campaignAt = max(now, t.firstCampaignAt) + campaignStagger + candidate.computeTurnDelay(t.lostLeaderID)
-		if t.isPlannedLeader {
-			t.campaignAt = now
-			t.isPlannedLeader = false
+		if t.plannedDelay > 0 {
+			t.campaignAt = now + t.plannedDelay
+			t.plannedDelay = 0
 		}
 	}
 	t.hadLiveQuorum = hasLiveQuorum

@@ -104,13 +104,13 @@ func TestLeaderAnnouncesOnlyWhatFollowersNeed(t *testing.T) {
 	}
 }
 
-func TestPlannedLeaderSkipsOnlyItsFirstStagger(t *testing.T) {
+func TestPlannedLeaderSkipsOnlyItsFirstTurn(t *testing.T) {
 	candidate := Candidate{ShardID: 2, ReplicaID: 1, VoterIDs: []uint64{1, 2, 3}}
 	var timer CampaignTimer
-	timer.SetPlannedLeader()
+	timer.SetPlannedLeader(10 * time.Millisecond)
 	timer.ObserveVoters(time.Second, true, 0, candidate)
-	if campaignAt := timer.GetCampaignTime(); campaignAt != time.Second {
-		t.Fatalf("the first campaign is at %s, expected 1s", campaignAt)
+	if campaignAt := timer.GetCampaignTime(); campaignAt != 1010*time.Millisecond {
+		t.Fatalf("the first campaign is at %s, expected 1.01s", campaignAt)
 	}
 	timer.ObserveVoters(2*time.Second, false, 0, candidate)
 	timer.ObserveVoters(3*time.Second, true, 0, candidate)
