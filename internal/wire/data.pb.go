@@ -213,6 +213,8 @@ const (
 	Code_CODE_CURSOR_INVALID Code = 401
 	// The namespace has no change feed.
 	Code_CODE_FEED_DISABLED Code = 402
+	// The namespace is a standby in this cluster, or is being switched over. This attempt was not applied.
+	Code_CODE_READ_ONLY Code = 480
 )
 
 // Enum value maps for Code.
@@ -241,6 +243,7 @@ var (
 		400: "CODE_CURSOR_EXPIRED",
 		401: "CODE_CURSOR_INVALID",
 		402: "CODE_FEED_DISABLED",
+		480: "CODE_READ_ONLY",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":                  0,
@@ -266,6 +269,7 @@ var (
 		"CODE_CURSOR_EXPIRED":      400,
 		"CODE_CURSOR_INVALID":      401,
 		"CODE_FEED_DISABLED":       402,
+		"CODE_READ_ONLY":           480,
 	}
 )
 
@@ -329,6 +333,8 @@ const (
 	OperationType_OPERATION_TYPE_APPEND OperationType = 140
 	// value is a ChangeQuery, and Result.value a ShardChanges. options.hash_range selects the shard. Only gateways create it.
 	OperationType_OPERATION_TYPE_READ_CHANGES OperationType = 400
+	// Only in an atomic batch: tests the condition in options, and writes nothing. The result has the key's version, or 0.
+	OperationType_OPERATION_TYPE_CHECK OperationType = 500
 )
 
 // Enum value maps for OperationType.
@@ -351,6 +357,7 @@ var (
 		100: "OPERATION_TYPE_RESTORE",
 		140: "OPERATION_TYPE_APPEND",
 		400: "OPERATION_TYPE_READ_CHANGES",
+		500: "OPERATION_TYPE_CHECK",
 	}
 	OperationType_value = map[string]int32{
 		"OPERATION_TYPE_UNSPECIFIED":  0,
@@ -370,6 +377,7 @@ var (
 		"OPERATION_TYPE_RESTORE":      100,
 		"OPERATION_TYPE_APPEND":       140,
 		"OPERATION_TYPE_READ_CHANGES": 400,
+		"OPERATION_TYPE_CHECK":        500,
 	}
 )
 
@@ -579,9 +587,13 @@ type OperationOptions struct {
 	StartKey []byte `protobuf:"bytes,21,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	EndKey   []byte `protobuf:"bytes,22,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	// Range delete of a whole partition: also removes the user data from its request records. Needs entry version 5.
-	Purge         bool `protobuf:"varint,120,opt,name=purge,proto3" json:"purge,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Purge bool `protobuf:"varint,120,opt,name=purge,proto3" json:"purge,omitempty"`
+	// Increment: fails with CODE_CONDITION_FAILED if the new value would be below this. Needs entry version 5.
+	Minimum *int64 `protobuf:"zigzag64,500,opt,name=minimum,proto3,oneof" json:"minimum,omitempty"`
+	// Key listing: lists partitions instead of Redis keys; see partition_listing.go.
+	PartitionQuery *PartitionQuery `protobuf:"bytes,501,opt,name=partition_query,json=partitionQuery,proto3" json:"partition_query,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OperationOptions) Reset() {
@@ -726,6 +738,82 @@ func (x *OperationOptions) GetPurge() bool {
 	return false
 }
 
+func (x *OperationOptions) GetMinimum() int64 {
+	if x != nil && x.Minimum != nil {
+		return *x.Minimum
+	}
+	return 0
+}
+
+func (x *OperationOptions) GetPartitionQuery() *PartitionQuery {
+	if x != nil {
+		return x.PartitionQuery
+	}
+	return nil
+}
+
+// PartitionQuery selects the partitions of a listing.
+type PartitionQuery struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The arguments of GetWorkerRange.
+	WorkerNumber  uint32 `protobuf:"varint,2,opt,name=worker_number,json=workerNumber,proto3" json:"worker_number,omitempty"`
+	WorkerCount   uint32 `protobuf:"varint,3,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartitionQuery) Reset() {
+	*x = PartitionQuery{}
+	mi := &file_internal_wire_data_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionQuery) ProtoMessage() {}
+
+func (x *PartitionQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_data_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionQuery.ProtoReflect.Descriptor instead.
+func (*PartitionQuery) Descriptor() ([]byte, []int) {
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PartitionQuery) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *PartitionQuery) GetWorkerNumber() uint32 {
+	if x != nil {
+		return x.WorkerNumber
+	}
+	return 0
+}
+
+func (x *PartitionQuery) GetWorkerCount() uint32 {
+	if x != nil {
+		return x.WorkerCount
+	}
+	return 0
+}
+
 // HashRange is an inclusive range of partition hashes.
 type HashRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -737,7 +825,7 @@ type HashRange struct {
 
 func (x *HashRange) Reset() {
 	*x = HashRange{}
-	mi := &file_internal_wire_data_proto_msgTypes[2]
+	mi := &file_internal_wire_data_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +837,7 @@ func (x *HashRange) String() string {
 func (*HashRange) ProtoMessage() {}
 
 func (x *HashRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[2]
+	mi := &file_internal_wire_data_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +850,7 @@ func (x *HashRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRange.ProtoReflect.Descriptor instead.
 func (*HashRange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HashRange) GetFirst() uint64 {
@@ -799,7 +887,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_wire_data_proto_msgTypes[3]
+	mi := &file_internal_wire_data_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +899,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[3]
+	mi := &file_internal_wire_data_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +912,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Result) GetCode() Code {
@@ -901,7 +989,7 @@ type ResultDetail struct {
 
 func (x *ResultDetail) Reset() {
 	*x = ResultDetail{}
-	mi := &file_internal_wire_data_proto_msgTypes[4]
+	mi := &file_internal_wire_data_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1001,7 @@ func (x *ResultDetail) String() string {
 func (*ResultDetail) ProtoMessage() {}
 
 func (x *ResultDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[4]
+	mi := &file_internal_wire_data_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1014,7 @@ func (x *ResultDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultDetail.ProtoReflect.Descriptor instead.
 func (*ResultDetail) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ResultDetail) GetMessage() string {
@@ -1026,7 +1114,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_wire_data_proto_msgTypes[5]
+	mi := &file_internal_wire_data_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1126,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[5]
+	mi := &file_internal_wire_data_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1139,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Item) GetSortKey() []byte {
@@ -1099,7 +1187,7 @@ type RequestOutcome struct {
 
 func (x *RequestOutcome) Reset() {
 	*x = RequestOutcome{}
-	mi := &file_internal_wire_data_proto_msgTypes[6]
+	mi := &file_internal_wire_data_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1199,7 @@ func (x *RequestOutcome) String() string {
 func (*RequestOutcome) ProtoMessage() {}
 
 func (x *RequestOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[6]
+	mi := &file_internal_wire_data_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1212,7 @@ func (x *RequestOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestOutcome.ProtoReflect.Descriptor instead.
 func (*RequestOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RequestOutcome) GetApplied() bool {
@@ -1227,13 +1315,16 @@ type Request struct {
 	RejectsOpaqueIds       bool   `protobuf:"varint,361,opt,name=rejects_opaque_ids,json=rejectsOpaqueIds,proto3" json:"rejects_opaque_ids,omitempty"`
 	// Unless 0, no opaque request ID of the operations had a record at this applied index. It only saves lookups.
 	UnrecordedIndex uint64 `protobuf:"varint,362,opt,name=unrecorded_index,json=unrecordedIndex,proto3" json:"unrecorded_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The Namespace.default_ttl_ms of a log entry's writes, from entry version 5 on. A gateway sets it for a leader that does
+	// not know the namespace yet.
+	DefaultTtlMs  uint64 `protobuf:"varint,500,opt,name=default_ttl_ms,json=defaultTtlMs,proto3" json:"default_ttl_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_wire_data_proto_msgTypes[7]
+	mi := &file_internal_wire_data_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1336,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[7]
+	mi := &file_internal_wire_data_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1349,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Request) GetNamespace() string {
@@ -1464,6 +1555,13 @@ func (x *Request) GetUnrecordedIndex() uint64 {
 	return 0
 }
 
+func (x *Request) GetDefaultTtlMs() uint64 {
+	if x != nil {
+		return x.DefaultTtlMs
+	}
+	return 0
+}
+
 // ShardKey selects the field of a partition key that decides its shard; see shard_key.go.
 type ShardKey struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1476,7 +1574,7 @@ type ShardKey struct {
 
 func (x *ShardKey) Reset() {
 	*x = ShardKey{}
-	mi := &file_internal_wire_data_proto_msgTypes[8]
+	mi := &file_internal_wire_data_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1586,7 @@ func (x *ShardKey) String() string {
 func (*ShardKey) ProtoMessage() {}
 
 func (x *ShardKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[8]
+	mi := &file_internal_wire_data_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1599,7 @@ func (x *ShardKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardKey.ProtoReflect.Descriptor instead.
 func (*ShardKey) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardKey) GetSeparator() string {
@@ -1532,7 +1630,7 @@ type ReadQuery struct {
 
 func (x *ReadQuery) Reset() {
 	*x = ReadQuery{}
-	mi := &file_internal_wire_data_proto_msgTypes[9]
+	mi := &file_internal_wire_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1642,7 @@ func (x *ReadQuery) String() string {
 func (*ReadQuery) ProtoMessage() {}
 
 func (x *ReadQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[9]
+	mi := &file_internal_wire_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1655,7 @@ func (x *ReadQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadQuery.ProtoReflect.Descriptor instead.
 func (*ReadQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadQuery) GetShardIds() []uint64 {
@@ -1606,7 +1704,7 @@ type ReadEvidence struct {
 
 func (x *ReadEvidence) Reset() {
 	*x = ReadEvidence{}
-	mi := &file_internal_wire_data_proto_msgTypes[10]
+	mi := &file_internal_wire_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1716,7 @@ func (x *ReadEvidence) String() string {
 func (*ReadEvidence) ProtoMessage() {}
 
 func (x *ReadEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[10]
+	mi := &file_internal_wire_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1729,7 @@ func (x *ReadEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEvidence.ProtoReflect.Descriptor instead.
 func (*ReadEvidence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadEvidence) GetReplicaId() uint64 {
@@ -1707,7 +1805,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_data_proto_msgTypes[11]
+	mi := &file_internal_wire_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1817,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[11]
+	mi := &file_internal_wire_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1830,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Response) GetResults() []*Result {
@@ -1815,7 +1913,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_wire_data_proto_msgTypes[12]
+	mi := &file_internal_wire_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1925,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[12]
+	mi := &file_internal_wire_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1938,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Load) GetOutstandingCalls() uint32 {
@@ -1992,7 +2090,7 @@ type ShedReport struct {
 
 func (x *ShedReport) Reset() {
 	*x = ShedReport{}
-	mi := &file_internal_wire_data_proto_msgTypes[13]
+	mi := &file_internal_wire_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2102,7 @@ func (x *ShedReport) String() string {
 func (*ShedReport) ProtoMessage() {}
 
 func (x *ShedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[13]
+	mi := &file_internal_wire_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2115,7 @@ func (x *ShedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShedReport.ProtoReflect.Descriptor instead.
 func (*ShedReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShedReport) GetKeys() []uint64 {
@@ -2059,7 +2157,7 @@ type ConcurrencyReport struct {
 
 func (x *ConcurrencyReport) Reset() {
 	*x = ConcurrencyReport{}
-	mi := &file_internal_wire_data_proto_msgTypes[14]
+	mi := &file_internal_wire_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2169,7 @@ func (x *ConcurrencyReport) String() string {
 func (*ConcurrencyReport) ProtoMessage() {}
 
 func (x *ConcurrencyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[14]
+	mi := &file_internal_wire_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2182,7 @@ func (x *ConcurrencyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConcurrencyReport.ProtoReflect.Descriptor instead.
 func (*ConcurrencyReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConcurrencyReport) GetGatewayId() uint64 {
@@ -2111,7 +2209,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_wire_data_proto_msgTypes[15]
+	mi := &file_internal_wire_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2221,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[15]
+	mi := &file_internal_wire_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2234,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProbeRequest) GetMinGeneration() uint64 {
@@ -2159,7 +2257,7 @@ type ShardLeader struct {
 
 func (x *ShardLeader) Reset() {
 	*x = ShardLeader{}
-	mi := &file_internal_wire_data_proto_msgTypes[16]
+	mi := &file_internal_wire_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2269,7 @@ func (x *ShardLeader) String() string {
 func (*ShardLeader) ProtoMessage() {}
 
 func (x *ShardLeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[16]
+	mi := &file_internal_wire_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2282,7 @@ func (x *ShardLeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLeader.ProtoReflect.Descriptor instead.
 func (*ShardLeader) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardLeader) GetShardId() uint64 {
@@ -2228,7 +2326,7 @@ type WatchGatewaysRequest struct {
 
 func (x *WatchGatewaysRequest) Reset() {
 	*x = WatchGatewaysRequest{}
-	mi := &file_internal_wire_data_proto_msgTypes[17]
+	mi := &file_internal_wire_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2338,7 @@ func (x *WatchGatewaysRequest) String() string {
 func (*WatchGatewaysRequest) ProtoMessage() {}
 
 func (x *WatchGatewaysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[17]
+	mi := &file_internal_wire_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2351,7 @@ func (x *WatchGatewaysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchGatewaysRequest.ProtoReflect.Descriptor instead.
 func (*WatchGatewaysRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchGatewaysRequest) GetKnownDigest() uint64 {
@@ -2305,7 +2403,7 @@ type GatewayList struct {
 
 func (x *GatewayList) Reset() {
 	*x = GatewayList{}
-	mi := &file_internal_wire_data_proto_msgTypes[18]
+	mi := &file_internal_wire_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2415,7 @@ func (x *GatewayList) String() string {
 func (*GatewayList) ProtoMessage() {}
 
 func (x *GatewayList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_data_proto_msgTypes[18]
+	mi := &file_internal_wire_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2428,7 @@ func (x *GatewayList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayList.ProtoReflect.Descriptor instead.
 func (*GatewayList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_data_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GatewayList) GetDigest() uint64 {
@@ -2415,7 +2513,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\fR\trequestId\x125\n" +
-	"\aoptions\x18\x06 \x01(\v2\x1b.kvgate.v1.OperationOptionsR\aoptions\"\xaa\x04\n" +
+	"\aoptions\x18\x06 \x01(\v2\x1b.kvgate.v1.OperationOptionsR\aoptions\"\x9b\x05\n" +
 	"\x10OperationOptions\x12\x15\n" +
 	"\x06ttl_ms\x18\x01 \x01(\x04R\x05ttlMs\x12\x1d\n" +
 	"\n" +
@@ -2438,8 +2536,16 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x0einitial_ttl_ms\x18\x14 \x01(\x04R\finitialTtlMs\x12\x1b\n" +
 	"\tstart_key\x18\x15 \x01(\fR\bstartKey\x12\x17\n" +
 	"\aend_key\x18\x16 \x01(\fR\x06endKey\x12\x14\n" +
-	"\x05purge\x18x \x01(\bR\x05purgeB\x0f\n" +
-	"\r_resume_after\"5\n" +
+	"\x05purge\x18x \x01(\bR\x05purge\x12\x1e\n" +
+	"\aminimum\x18\xf4\x03 \x01(\x12H\x01R\aminimum\x88\x01\x01\x12C\n" +
+	"\x0fpartition_query\x18\xf5\x03 \x01(\v2\x19.kvgate.v1.PartitionQueryR\x0epartitionQueryB\x0f\n" +
+	"\r_resume_afterB\n" +
+	"\n" +
+	"\b_minimum\"p\n" +
+	"\x0ePartitionQuery\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12#\n" +
+	"\rworker_number\x18\x02 \x01(\rR\fworkerNumber\x12!\n" +
+	"\fworker_count\x18\x03 \x01(\rR\vworkerCount\"5\n" +
 	"\tHashRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\"\xdf\x01\n" +
@@ -2476,7 +2582,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x06result\x18\x03 \x01(\v2\x11.kvgate.v1.ResultR\x06result\x12?\n" +
 	"\x0eoperation_type\x18\x04 \x01(\x0e2\x18.kvgate.v1.OperationTypeR\roperationType\x12\x1f\n" +
 	"\vrecord_name\x18x \x01(\fR\n" +
-	"recordName\"\x82\n" +
+	"recordName\"\xa9\n" +
 	"\n" +
 	"\aRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12!\n" +
@@ -2514,7 +2620,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\fcache_change\x18\xad\x02 \x01(\v2\x16.kvgate.v1.CacheChangeR\vcacheChange\x12:\n" +
 	"\x19opaque_id_retention_hours\x18\xe8\x02 \x01(\rR\x16opaqueIdRetentionHours\x12-\n" +
 	"\x12rejects_opaque_ids\x18\xe9\x02 \x01(\bR\x10rejectsOpaqueIds\x12*\n" +
-	"\x10unrecorded_index\x18\xea\x02 \x01(\x04R\x0funrecordedIndex\">\n" +
+	"\x10unrecorded_index\x18\xea\x02 \x01(\x04R\x0funrecordedIndex\x12%\n" +
+	"\x0edefault_ttl_ms\x18\xf4\x03 \x01(\x04R\fdefaultTtlMs\">\n" +
 	"\bShardKey\x12\x1c\n" +
 	"\tseparator\x18\x01 \x01(\tR\tseparator\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\rR\x05field\"w\n" +
@@ -2634,7 +2741,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x10METHOD_TELEMETRY\x10`\x12\x18\n" +
 	"\x13METHOD_READ_CHANGES\x10\x90\x03\x12\x1b\n" +
 	"\x16METHOD_WAIT_FOR_CHANGE\x10\x91\x03\x12\x1b\n" +
-	"\x16METHOD_READ_CHANGE_LOG\x10\x92\x03*\xc1\x04\n" +
+	"\x16METHOD_READ_CHANGE_LOG\x10\x92\x03*\xd6\x04\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x01\x12\x19\n" +
@@ -2659,7 +2766,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x13CODE_RESULT_EXPIRED\x10\x13\x12\x18\n" +
 	"\x13CODE_CURSOR_EXPIRED\x10\x90\x03\x12\x18\n" +
 	"\x13CODE_CURSOR_INVALID\x10\x91\x03\x12\x17\n" +
-	"\x12CODE_FEED_DISABLED\x10\x92\x03*\xfd\x03\n" +
+	"\x12CODE_FEED_DISABLED\x10\x92\x03\x12\x13\n" +
+	"\x0eCODE_READ_ONLY\x10\xe0\x03*\x98\x04\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x16\n" +
@@ -2678,7 +2786,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x16OPERATION_TYPE_SET_TTL\x10\r\x12\x1a\n" +
 	"\x16OPERATION_TYPE_RESTORE\x10d\x12\x1a\n" +
 	"\x15OPERATION_TYPE_APPEND\x10\x8c\x01\x12 \n" +
-	"\x1bOPERATION_TYPE_READ_CHANGES\x10\x90\x03*\xaa\x01\n" +
+	"\x1bOPERATION_TYPE_READ_CHANGES\x10\x90\x03\x12\x19\n" +
+	"\x14OPERATION_TYPE_CHECK\x10\xf4\x03*\xaa\x01\n" +
 	"\fRefusalCause\x12\x1d\n" +
 	"\x19REFUSAL_CAUSE_UNSPECIFIED\x10\x00\x12\"\n" +
 	"\x1eREFUSAL_CAUSE_ENTRY_WORK_LIMIT\x10\x01\x12\x1f\n" +
@@ -2699,7 +2808,7 @@ func file_internal_wire_data_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_data_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_wire_data_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_wire_data_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_wire_data_proto_goTypes = []any{
 	(Method)(0),                  // 0: kvgate.v1.Method
 	(Code)(0),                    // 1: kvgate.v1.Code
@@ -2707,59 +2816,61 @@ var file_internal_wire_data_proto_goTypes = []any{
 	(RefusalCause)(0),            // 3: kvgate.v1.RefusalCause
 	(*Operation)(nil),            // 4: kvgate.v1.Operation
 	(*OperationOptions)(nil),     // 5: kvgate.v1.OperationOptions
-	(*HashRange)(nil),            // 6: kvgate.v1.HashRange
-	(*Result)(nil),               // 7: kvgate.v1.Result
-	(*ResultDetail)(nil),         // 8: kvgate.v1.ResultDetail
-	(*Item)(nil),                 // 9: kvgate.v1.Item
-	(*RequestOutcome)(nil),       // 10: kvgate.v1.RequestOutcome
-	(*Request)(nil),              // 11: kvgate.v1.Request
-	(*ShardKey)(nil),             // 12: kvgate.v1.ShardKey
-	(*ReadQuery)(nil),            // 13: kvgate.v1.ReadQuery
-	(*ReadEvidence)(nil),         // 14: kvgate.v1.ReadEvidence
-	(*Response)(nil),             // 15: kvgate.v1.Response
-	(*Load)(nil),                 // 16: kvgate.v1.Load
-	(*ShedReport)(nil),           // 17: kvgate.v1.ShedReport
-	(*ConcurrencyReport)(nil),    // 18: kvgate.v1.ConcurrencyReport
-	(*ProbeRequest)(nil),         // 19: kvgate.v1.ProbeRequest
-	(*ShardLeader)(nil),          // 20: kvgate.v1.ShardLeader
-	(*WatchGatewaysRequest)(nil), // 21: kvgate.v1.WatchGatewaysRequest
-	(*GatewayList)(nil),          // 22: kvgate.v1.GatewayList
-	(*CachePosition)(nil),        // 23: kvgate.v1.CachePosition
-	(*CacheChange)(nil),          // 24: kvgate.v1.CacheChange
-	(*CacheReport)(nil),          // 25: kvgate.v1.CacheReport
+	(*PartitionQuery)(nil),       // 6: kvgate.v1.PartitionQuery
+	(*HashRange)(nil),            // 7: kvgate.v1.HashRange
+	(*Result)(nil),               // 8: kvgate.v1.Result
+	(*ResultDetail)(nil),         // 9: kvgate.v1.ResultDetail
+	(*Item)(nil),                 // 10: kvgate.v1.Item
+	(*RequestOutcome)(nil),       // 11: kvgate.v1.RequestOutcome
+	(*Request)(nil),              // 12: kvgate.v1.Request
+	(*ShardKey)(nil),             // 13: kvgate.v1.ShardKey
+	(*ReadQuery)(nil),            // 14: kvgate.v1.ReadQuery
+	(*ReadEvidence)(nil),         // 15: kvgate.v1.ReadEvidence
+	(*Response)(nil),             // 16: kvgate.v1.Response
+	(*Load)(nil),                 // 17: kvgate.v1.Load
+	(*ShedReport)(nil),           // 18: kvgate.v1.ShedReport
+	(*ConcurrencyReport)(nil),    // 19: kvgate.v1.ConcurrencyReport
+	(*ProbeRequest)(nil),         // 20: kvgate.v1.ProbeRequest
+	(*ShardLeader)(nil),          // 21: kvgate.v1.ShardLeader
+	(*WatchGatewaysRequest)(nil), // 22: kvgate.v1.WatchGatewaysRequest
+	(*GatewayList)(nil),          // 23: kvgate.v1.GatewayList
+	(*CachePosition)(nil),        // 24: kvgate.v1.CachePosition
+	(*CacheChange)(nil),          // 25: kvgate.v1.CacheChange
+	(*CacheReport)(nil),          // 26: kvgate.v1.CacheReport
 }
 var file_internal_wire_data_proto_depIdxs = []int32{
 	2,  // 0: kvgate.v1.Operation.type:type_name -> kvgate.v1.OperationType
 	5,  // 1: kvgate.v1.Operation.options:type_name -> kvgate.v1.OperationOptions
 	4,  // 2: kvgate.v1.OperationOptions.operations:type_name -> kvgate.v1.Operation
-	6,  // 3: kvgate.v1.OperationOptions.hash_range:type_name -> kvgate.v1.HashRange
-	1,  // 4: kvgate.v1.Result.code:type_name -> kvgate.v1.Code
-	8,  // 5: kvgate.v1.Result.detail:type_name -> kvgate.v1.ResultDetail
-	20, // 6: kvgate.v1.ResultDetail.leader:type_name -> kvgate.v1.ShardLeader
-	9,  // 7: kvgate.v1.ResultDetail.items:type_name -> kvgate.v1.Item
-	7,  // 8: kvgate.v1.ResultDetail.results:type_name -> kvgate.v1.Result
-	10, // 9: kvgate.v1.ResultDetail.outcome:type_name -> kvgate.v1.RequestOutcome
-	3,  // 10: kvgate.v1.ResultDetail.refusal_cause:type_name -> kvgate.v1.RefusalCause
-	7,  // 11: kvgate.v1.RequestOutcome.result:type_name -> kvgate.v1.Result
-	2,  // 12: kvgate.v1.RequestOutcome.operation_type:type_name -> kvgate.v1.OperationType
-	4,  // 13: kvgate.v1.Request.operations:type_name -> kvgate.v1.Operation
-	18, // 14: kvgate.v1.Request.concurrency_report:type_name -> kvgate.v1.ConcurrencyReport
-	13, // 15: kvgate.v1.Request.read_query:type_name -> kvgate.v1.ReadQuery
-	12, // 16: kvgate.v1.Request.shard_key:type_name -> kvgate.v1.ShardKey
-	23, // 17: kvgate.v1.Request.cache_position:type_name -> kvgate.v1.CachePosition
-	24, // 18: kvgate.v1.Request.cache_change:type_name -> kvgate.v1.CacheChange
-	7,  // 19: kvgate.v1.Response.results:type_name -> kvgate.v1.Result
-	7,  // 20: kvgate.v1.Response.failure:type_name -> kvgate.v1.Result
-	16, // 21: kvgate.v1.Response.load:type_name -> kvgate.v1.Load
-	14, // 22: kvgate.v1.Response.read_evidence:type_name -> kvgate.v1.ReadEvidence
-	25, // 23: kvgate.v1.Response.cache_report:type_name -> kvgate.v1.CacheReport
-	17, // 24: kvgate.v1.Load.shed_report:type_name -> kvgate.v1.ShedReport
-	6,  // 25: kvgate.v1.ShardLeader.hash_range:type_name -> kvgate.v1.HashRange
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	7,  // 3: kvgate.v1.OperationOptions.hash_range:type_name -> kvgate.v1.HashRange
+	6,  // 4: kvgate.v1.OperationOptions.partition_query:type_name -> kvgate.v1.PartitionQuery
+	1,  // 5: kvgate.v1.Result.code:type_name -> kvgate.v1.Code
+	9,  // 6: kvgate.v1.Result.detail:type_name -> kvgate.v1.ResultDetail
+	21, // 7: kvgate.v1.ResultDetail.leader:type_name -> kvgate.v1.ShardLeader
+	10, // 8: kvgate.v1.ResultDetail.items:type_name -> kvgate.v1.Item
+	8,  // 9: kvgate.v1.ResultDetail.results:type_name -> kvgate.v1.Result
+	11, // 10: kvgate.v1.ResultDetail.outcome:type_name -> kvgate.v1.RequestOutcome
+	3,  // 11: kvgate.v1.ResultDetail.refusal_cause:type_name -> kvgate.v1.RefusalCause
+	8,  // 12: kvgate.v1.RequestOutcome.result:type_name -> kvgate.v1.Result
+	2,  // 13: kvgate.v1.RequestOutcome.operation_type:type_name -> kvgate.v1.OperationType
+	4,  // 14: kvgate.v1.Request.operations:type_name -> kvgate.v1.Operation
+	19, // 15: kvgate.v1.Request.concurrency_report:type_name -> kvgate.v1.ConcurrencyReport
+	14, // 16: kvgate.v1.Request.read_query:type_name -> kvgate.v1.ReadQuery
+	13, // 17: kvgate.v1.Request.shard_key:type_name -> kvgate.v1.ShardKey
+	24, // 18: kvgate.v1.Request.cache_position:type_name -> kvgate.v1.CachePosition
+	25, // 19: kvgate.v1.Request.cache_change:type_name -> kvgate.v1.CacheChange
+	8,  // 20: kvgate.v1.Response.results:type_name -> kvgate.v1.Result
+	8,  // 21: kvgate.v1.Response.failure:type_name -> kvgate.v1.Result
+	17, // 22: kvgate.v1.Response.load:type_name -> kvgate.v1.Load
+	15, // 23: kvgate.v1.Response.read_evidence:type_name -> kvgate.v1.ReadEvidence
+	26, // 24: kvgate.v1.Response.cache_report:type_name -> kvgate.v1.CacheReport
+	18, // 25: kvgate.v1.Load.shed_report:type_name -> kvgate.v1.ShedReport
+	7,  // 26: kvgate.v1.ShardLeader.hash_range:type_name -> kvgate.v1.HashRange
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_data_proto_init() }
@@ -2769,14 +2880,14 @@ func file_internal_wire_data_proto_init() {
 	}
 	file_internal_wire_cache_proto_init()
 	file_internal_wire_data_proto_msgTypes[1].OneofWrappers = []any{}
-	file_internal_wire_data_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_wire_data_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_data_proto_rawDesc), len(file_internal_wire_data_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
