@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -195,6 +196,28 @@ func TestFaultsSelectCallsOfABatch(t *testing.T) {
 	for _, partition := range []string{"b", "c", "d"} {
 		requireValue(t, kv, client.Key{Partition: partition, Sort: "name"}, partition)
 	}
+}
+
+func TestBlockedCallIsSelectedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := clienttest.NewCluster(t)
+		kv := cluster.NewClient()
+		var writeCount atomic.Int32
+		cluster.InjectFaults(func(call clienttest.Call) clienttest.Fault {
+			if call.IsWrite {
+				writeCount.Add(1)
+				time.Sleep(2 * time.Second)
+				_, err := kv.Get(t.Context(), counterKey)
+				if !errors.Is(err, client.ErrNotFound) {
+					t.Errorf("the get before the write has err=%v, expected ErrNotFound", err)
+				}
+			}
+			return clienttest.NoFault
+		})
+		_, err := kv.Put(t.Context(), counterKey, nil)
+		requireError(t, err, nil)
+		requireEqual(t, writeCount.Load(), 1)
+	})
 }
 
 func TestConfiguredNamespaceWithFeed(t *testing.T) {

@@ -4,7 +4,7 @@
 //	kv := clienttest.New(t)
 //
 // A Cluster also advances the clock of TTLs, injects faults and takes a configuration. Each one is independent, so tests can run in
-// parallel, and it works inside a testing/synctest bubble.
+// parallel. It works inside a testing/synctest bubble, where AdvanceClock is far cheaper than a long sleep.
 package clienttest
 
 import (

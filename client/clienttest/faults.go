@@ -3,6 +3,7 @@ package clienttest
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kiwave/kvgate/client"
@@ -42,33 +43,31 @@ type Call struct {
 }
 
 // InjectFaults makes selectFault decide the fault of each later call, except those that read the change feed. nil ends the faults.
-// selectFault runs once per call, for one call at a time, and must not use a client of the cluster.
+// selectFault runs once before each call, concurrently if the calls are concurrent. It may block, or make calls of its own,
+// to test one interleaving.
 func (c *Cluster) InjectFaults(selectFault func(Call) Fault) {
-	c.proxy.mutex.Lock()
-	defer c.proxy.mutex.Unlock()
-	c.proxy.selectFault = selectFault
+	c.proxy.selectFault.Store(&selectFault)
 }
 
 // FailNextWrite replaces the injected faults with one, for the next write.
 func (c *Cluster) FailNextWrite(fault Fault) {
-	c.InjectFaults(func(call Call) (selected Fault) {
-		if call.IsWrite {
-			selected, fault = fault, NoFault
+	var isInjected atomic.Bool
+	c.InjectFaults(func(call Call) Fault {
+		if call.IsWrite && !isInjected.Swap(true) {
+			return fault
 		}
-		return selected
+		return NoFault
 	})
 }
 
 // A faultProxy serves the test's clients, which make one attempt per call. It executes their operations with a client that
 // retries, so that only the injected faults reach the test, and relays their other requests to the gateway.
 type faultProxy struct {
-	server     *transport.Server
-	upstream   *client.Client
-	gateway    *transport.Channel
-	goroutines sync.WaitGroup
-
-	mutex       sync.Mutex
-	selectFault func(Call) Fault
+	server      *transport.Server
+	upstream    *client.Client
+	gateway     *transport.Channel
+	goroutines  sync.WaitGroup
+	selectFault atomic.Pointer[func(Call) Fault]
 }
 
 func startFaultProxy(listener net.Listener, upstream *client.Client, gateway *transport.Channel) *faultProxy {
@@ -118,15 +117,14 @@ func (p *faultProxy) executeRequest(call *transport.Call) {
 }
 
 func (p *faultProxy) selectFaults(request *wire.Request) []Fault {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	faults := make([]Fault, len(request.Operations))
-	if p.selectFault == nil || request.Tenant == controlTenant {
-		return faults
-	}
 	for index, operation := range request.Operations {
+		selectFault := p.selectFault.Load()
+		if selectFault == nil || *selectFault == nil || request.Tenant == controlTenant {
+			break
+		}
 		key := client.Key{Partition: string(operation.PartitionKey), Sort: string(operation.SortKey)}
-		faults[index] = p.selectFault(Call{Namespace: request.Namespace, Key: key, IsWrite: operation.IsWrite()})
+		faults[index] = (*selectFault)(Call{Namespace: request.Namespace, Key: key, IsWrite: operation.IsWrite()})
 	}
 	return faults
 }
