@@ -34,3 +34,9 @@ The wrong guess was that the rule could apply at all times. At the start of a bu
 
 When one node lost 80% of its CPU time at 60% of the capacity, 94.5, 90.0 and 100% of the actions succeeded before, and 99.5, 100 and 97.8% after.
 In one run each with undeclared `chat`, a burst's goodput went from 0.72 to 0.81 on 12 nodes, and from 0.79 to 0.76 on 3, which is within the noise.
+
+## The cost of 400 tenants
+
+On those machines, aging every tenant's sums every 5 ms took 3% of a storage node's CPU time and 4 to 5% of a gateway's. Under a steady load no level depends on them,
+so they are now aged together after several windows, which takes `RecordWork` with 400 tenants from 2.1 to 0.5 µs. Deferring them during an overload as well
+raised the quiet tenants' p99 above its bound in the model with 2,000 tenants.

@@ -311,7 +311,7 @@ func TestFlowGrowsByItsAdmittedTrafficWhileWindowsHaveLowWeight(t *testing.T) {
 	table, info := flowTable{tenants: map[uint64]*tenantMeter{}}, &RequestInfo{Flow: Flow{Tenant: 1}}
 	for range actionsPerSecond * 5 {
 		table.record(info, actionCost, 1, windowWeight)
-		table.applyDecay(flowDecay{offered: 1, admitted: computeDecay(time.Second/actionsPerSecond, flowTimeConstant), usual: 1})
+		table.applyDecay(flowDecay{offered: 1, admitted: computeDecay(time.Second/actionsPerSecond, flowTimeConstant), usual: 1}, false)
 	}
 	flow := table.findTenant(info.Tenant).flows[info.getPriorityIndex()]
 	expectBetween(t, "arrival rate over the admitted one", flow.arrivalRate/actionsPerSecond, 0.95, 1.05)

@@ -7,6 +7,10 @@ const (
 	flowTimeConstant = time.Second
 	// maxTenants bounds the tenants that a process keeps state for. The others are shed alike, and only by gateways.
 	maxTenants = 1024
+	// tenantsPerWindow tenants are aged per window on average under a steady load. More of them are aged together, after several windows.
+	tenantsPerWindow = 32
+	// minPendingDecay bounds the resulting error when windows are long, as on an idle server.
+	minPendingDecay = 0.9
 )
 
 // flowMeter measures the offered traffic of one flow, refused actions included.
@@ -98,6 +102,9 @@ type flowTable struct {
 	partitions [partitionBucketCount]partitionBucket
 	// weights has the configured tenants.
 	weights map[uint64]float64
+	// pendingDecay is the product of the pendingWindowCount windows since the tenants were aged.
+	pendingDecay       flowDecay
+	pendingWindowCount int
 }
 
 // record counts an admitted request that stands for offeredCount offered ones.
@@ -132,12 +139,26 @@ func (t *flowTable) isConfigured(key uint64) bool {
 	return hasWeight
 }
 
-// applyDecay ages every sum. If the table is full, it frees at least half of it, so that a new burst gets a meter at once.
-func (t *flowTable) applyDecay(factors flowDecay) {
+// applyDecay ages the sums by one window. isSteady means that no level depends on the tenants' sums, so they may lag.
+func (t *flowTable) applyDecay(factors flowDecay, isSteady bool) {
 	t.total.applyDecay(factors)
 	for index := range t.partitions {
 		t.partitions[index].applyDecay(factors, &t.total)
 	}
+	if pending := t.pendingDecay; t.pendingWindowCount > 0 {
+		factors = flowDecay{factors.offered * pending.offered, factors.admitted * pending.admitted, factors.usual * pending.usual}
+	}
+	t.pendingDecay = factors
+	t.pendingWindowCount++
+	isDue := t.pendingWindowCount*tenantsPerWindow >= len(t.tenants) || factors.admitted < minPendingDecay
+	if isDue || !isSteady || len(t.tenants) >= maxTenants {
+		t.pendingWindowCount = 0
+		t.applyTenantDecay(factors)
+	}
+}
+
+// applyTenantDecay frees at least half of a full table, so that a new burst gets a meter at once.
+func (t *flowTable) applyTenantDecay(factors flowDecay) {
 	t.overflow.applyDecay(factors)
 	isFull := len(t.tenants) >= maxTenants
 	for key, tenant := range t.tenants {

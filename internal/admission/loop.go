@@ -97,7 +97,7 @@ func (c *Controller) closeDemandWindowsLocked(now time.Time, elapsed time.Durati
 	c.windowWeight = math.Pow(c.windowWeight, computeDecay(elapsed, 2*delayTimeConstant))
 	c.demand.closeWindow(elapsed, c.windowWeight, usualDecay, float64(outstandingCalls))
 	decay := computeDecay(elapsed, flowTimeConstant)
-	c.flows.applyDecay(flowDecay{offered: math.Pow(decay, c.windowWeight), admitted: decay, usual: usualDecay})
+	c.flows.applyDecay(flowDecay{offered: math.Pow(decay, c.windowWeight), admitted: decay, usual: usualDecay}, isHealthy && !c.demand.isSurging())
 }
 
 // computeLevelsLocked admits the capacity times the target over the delay. That is the rate of a window
