@@ -83,7 +83,11 @@ func (r *remainingKeys) getNextDueMs(state *wire.ShardState) uint64 {
 func (sh *Shard) NewExpirySweep() *ExpirySweep {
 	sh.expiry.nextDueMs.Store(0)
 	nextRequestKey := layout.GetSuccessor(encodeIndexCursorKey(sh.State().Shard.ShardId))
-	return &ExpirySweep{shard: sh, nextRequestKey: nextRequestKey, postponedUntilMs: map[string]uint64{}}
+	sweep := &ExpirySweep{shard: sh, nextRequestKey: nextRequestKey, postponedUntilMs: map[string]uint64{}}
+	if sh.isCreatedEmpty {
+		sweep.indexCursor = completeIndexCursor
+	}
+	return sweep
 }
 
 // GetShard returns the shard of the sweep.

@@ -93,6 +93,22 @@ func TestSweepReadsOnlyExpiredPartitionsAfterRestart(t *testing.T) {
 	}
 }
 
+func TestShardThatWasCreatedEmptyNeedsNoIndexPass(t *testing.T) {
+	f := newVersionedFixture(t, wire.MaxEntryVersion)
+	f.apply(generateOperations(3*sweepStepKeys, func(index int) *wire.Operation {
+		return withTTL(newPut(formatSortKey(index), "", "value"), time.Hour)
+	})...)
+	sweep := f.shard.NewExpirySweep()
+	step, err := sweep.FindExpired()
+	requireNoError(t, err)
+	if f.completeStep(step); string(step.indexCursor) != string(completeIndexCursor) {
+		t.Errorf("index_cursor=%x after one step, expected %x", step.indexCursor, completeIndexCursor)
+	}
+	if f.sweepFor(sweep, 2*time.Hour); f.countStoredKeys() != 0 {
+		t.Errorf("stored_key_count=%d, expected 0", f.countStoredKeys())
+	}
+}
+
 func TestIndexPassContinuesAfterRestart(t *testing.T) {
 	source := newVersionedFixture(t, wire.MaxEntryVersion)
 	source.apply(generateOperations(3*sweepStepKeys, func(index int) *wire.Operation {

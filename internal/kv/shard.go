@@ -29,6 +29,8 @@ type Shard struct {
 	// restoreStepCount counts the restore steps that this process has applied, before they are visible.
 	restoreStepCount atomic.Uint64
 	expiry           expiryQueue
+	// isCreatedEmpty means that this process has committed all the shard's keys, and with them their expiry requests.
+	isCreatedEmpty bool
 	// cursor is nil unless the shard has committed part of an entry. It belongs to the apply goroutine.
 	cursor *entryCursor
 	// hasNoFragments is set while the fragment at index 0 is known to be absent. It saves each new term a
@@ -89,6 +91,7 @@ func (s *Store) CreateShards(states []*wire.ShardState) ([]*Shard, error) {
 			}
 			existing = append(existing, state)
 			shards[index] = s.newShard(state.CloneVT())
+			shards[index].isCreatedEmpty = true
 		}
 		return nil
 	})
