@@ -11,6 +11,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Configuring the peers](peers.md)
 - [Width: every operation at every size](width.md)
 - [Scaling to a fleet](scaling.md)
+- [The rehearsal on 24 storage machines](rehearsal.md)
 - [Data beyond memory](large-data.md)
 - [Cold reads and a deep level 0](cold-reads.md)
 - [Where the CPU goes](cpu-cost.md)
@@ -76,6 +77,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [The change feed](change-feed.md)
 - [Continuous backup](continuous-backup.md)
 - [Appends with sort keys that the shard assigns](append.md)
+- [Checks, minimums, default TTLs and partition listings](common-writes.md)
 - [The expiry of a Redis hash](hash-expiry.md)
 - [The packages of a storage node](storage-packages.md)
 - [Entry versions](entry-versions.md)
@@ -126,3 +128,4 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [How reliably the planted bugs are detected](planted-bug-detection-rates.md)
 - [An independent check of the promises](promise-check.md)
 - [The soak test](soak.md)
+- [A cluster inside a unit test](clienttest.md)
