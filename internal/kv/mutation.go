@@ -132,14 +132,16 @@ func (b *Batch) applyRowMutation(key []byte, operation *wire.Operation) (*wire.R
 	options := operation.Options
 	var previous layout.Row
 	if readsRow(operation) {
-		stored, err := b.getRow(key)
+		stored, valueBytes, err := b.getPreviousRow(key, operation)
 		if err != nil {
 			return nil, err
 		}
 		if stored.IsLive(b.state.TimeMs) {
 			previous = stored
+		} else {
+			valueBytes = 0
 		}
-		if !b.meter.ChargeRead(len(key) + len(previous.Value)) {
+		if !b.meter.ChargeRead(len(key) + valueBytes) {
 			return b.newWorkLimitResult(), nil
 		}
 	}

@@ -35,15 +35,15 @@ func (r *PendingRead) loadPartition(namespaceID uint32, steps []readStep, budget
 	if !call.Shard.cache.IsWorthLoading(prefix, getCount) {
 		return nil, nil
 	}
-	return r.view.loadPartition(prefix, getCount)
+	return r.view.loadPartition(prefix, getCount, r.view.scratch.Reset())
 }
 
-// loadPartition reads the committed rows with prefix, in place of getCount seeks.
-func (v *view) loadPartition(prefix []byte, getCount int) (*cache.Range, error) {
+// loadPartition reads the committed rows with prefix into scratch, which is empty, in place of getCount seeks.
+func (v *view) loadPartition(prefix []byte, getCount int, scratch *cache.RowList) (*cache.Range, error) {
 	if _, err := v.openIterator(); err != nil {
 		return nil, err
 	}
-	scratch, end := v.scratch.Reset(), layout.GetPrefixEnd(prefix)
+	end := layout.GetPrefixEnd(prefix)
 	v.cursor.start(prefix, end, false, getCount*cache.LoadedRowsPerGet)
 	defer v.cursor.stop()
 	for remainingBytes := getCount * cache.LoadedBytesPerGet; ; {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync"
 
+	"github.com/kiwave/kvgate/internal/kv/cache"
 	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -26,6 +27,8 @@ type prefetchedRow struct {
 	key []byte
 	// epoch is that of the key's cache stripe, from before the iterator opens.
 	epoch uint64
+	// loadsMetadata adds a load of the metadata of the row's partition.
+	loadsMetadata bool
 }
 
 type prefetchedPrefix struct {
@@ -112,32 +115,43 @@ func (p *Prefetch) addOperation(target partition, operation *wire.Operation) {
 		p.addPrefix(target, operation.SortKey, maxPointDeletions)
 	case operation.IsRedis():
 		// Most commands start at the partition's first row. While the row cache has that key, its blocks were read recently.
-		if p.addRow(target, nil) {
+		if p.addKey(p.addHashHeader(target, nil)) {
 			p.addPrefix(target, nil, 1)
 		}
 	case readsRow(operation):
-		p.addRow(target, operation.SortKey)
+		p.addPreviousRow(p.addHashHeader(target, operation.SortKey), operation)
 	}
 }
 
-// addRow reports whether the row is uncached. It also adds the header of the row's hash.
-func (p *Prefetch) addRow(target partition, sortKey []byte) (isAdded bool) {
+// addPreviousRow prepares Batch.getPreviousRow.
+func (p *Prefetch) addPreviousRow(key []byte, operation *wire.Operation) {
+	switch cached, status := p.shard.cache.GetRowMetadata(key); {
+	case status == cache.MetadataWorthLoading:
+		p.rows = append(p.rows, prefetchedRow{bytes.Clone(key), p.shard.cache.GetEpoch(layout.GetPartitionHash(key)), true})
+	case status == cache.MetadataMissing || cached.IsValueOmitted && readsValue(operation):
+		p.addKey(key)
+	}
+}
+
+// addHashHeader adds the header of the row's hash, if it may have one. It returns the row's key, which is valid until the next call.
+func (p *Prefetch) addHashHeader(target partition, sortKey []byte) (rowKey []byte) {
 	p.keyBuffer = target.appendRowKey(p.keyBuffer[:0], sortKey)
 	if p.shard.mayHaveHashHeaders(target.namespaceID) {
 		if headerKey, isField := appendHashHeaderKey(nil, p.keyBuffer[:len(p.keyBuffer)-len(sortKey)], sortKey); isField {
 			p.addKey(headerKey)
 		}
 	}
-	return p.addKey(p.keyBuffer)
+	return p.keyBuffer
 }
 
+// addKey reports whether the row is uncached.
 func (p *Prefetch) addKey(key []byte) (isAdded bool) {
 	_, epoch, isCached := p.shard.cache.GetRow(key, &p.view.cacheBuffers)
 	// During a commit every row of the stripe looks uncached, and it is probably that of a frequent write.
 	if isCached || epoch%2 == 1 {
 		return false
 	}
-	p.rows = append(p.rows, prefetchedRow{bytes.Clone(key), epoch})
+	p.rows = append(p.rows, prefetchedRow{key: bytes.Clone(key), epoch: epoch})
 	return true
 }
 
@@ -169,16 +183,28 @@ func (p *Prefetch) Run() (unrecordedIndex uint64, err error) {
 	state := sh.State()
 	v.buffer = sh.buffer
 	for _, row := range p.rows {
-		stored, err := v.getRow(row.key)
-		if err != nil {
+		if err := p.readRow(row); err != nil {
 			return 0, v.closeIterator(err)
 		}
-		sh.cache.FillRow(row.key, stored, row.epoch, &v.cacheBuffers)
 	}
 	if p.searched != nil {
 		unrecordedIndex, err = p.searchRecords(state)
 	}
 	return unrecordedIndex, v.closeIterator(err)
+}
+
+func (p *Prefetch) readRow(row prefetchedRow) error {
+	sh, v := p.shard, &p.view
+	if row.loadsMetadata {
+		if err := v.loadRowMetadata(sh, row.key, row.epoch); err != nil {
+			return err
+		}
+	}
+	stored, err := v.getRow(row.key)
+	if err == nil {
+		sh.cache.FillRow(row.key, stored, row.epoch, &v.cacheBuffers)
+	}
+	return err
 }
 
 // scanPrefix also records the dead ranges that it passes, which the apply goroutine then skips.

@@ -50,6 +50,8 @@ type Shard struct {
 	// The padding makes the fields above one cache line, and each stripe another.
 	_       [24]byte
 	stripes [cacheStripeCount]cacheStripe
+	// seekCounters is parallel to stripes, whose mutexes guard it.
+	seekCounters [cacheStripeCount]seekCounter
 }
 
 type cacheStripe struct {

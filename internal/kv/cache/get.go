@@ -154,6 +154,7 @@ func (c *Shard) FillRow(rowKey []byte, stored layout.Row, epoch uint64, buffers 
 	filled.stripe.mutex.Lock()
 	if filled.stripe.isCurrent(epoch) {
 		c.setSingleRow(&filled, true, buffers)
+		c.countSeekLocked(rowKey, len(stored.Value))
 	}
 	filled.stripe.mutex.Unlock()
 	c.evictPartitions()

@@ -31,15 +31,17 @@ type IndexedRows struct {
 	rowCount, rowBytes int
 	// chunkBytes is the capacity of the chunks.
 	chunkBytes int
+	// isMetadata is that of the RowList.
+	isMetadata bool
 }
 
 // indexRecords retains records. offsets is in sort key order.
-func indexRecords(records []byte, offsets []uint32) IndexedRows {
+func indexRecords(records []byte, offsets []uint32, isMetadata bool) IndexedRows {
 	slotCount := 2 << bits.Len(uint(len(offsets)+1))
 	memory := make([]uint32, slotCount+slotCount*3/4)
 	rows := IndexedRows{
 		slots: memory[:slotCount], order: memory[slotCount:][:len(offsets)], chunks: [maxChunkCount][]byte{records},
-		rowCount: len(offsets), rowBytes: len(records), chunkBytes: cap(records),
+		rowCount: len(offsets), rowBytes: len(records), chunkBytes: cap(records), isMetadata: isMetadata,
 	}
 	for index, offset := range offsets {
 		sortKey := record(records[offset:]).getSortKey()
@@ -74,6 +76,11 @@ func (r *IndexedRows) findRecord(sortKey []byte, hash uint64) (slotIndex int, fo
 	return slotIndex, nil
 }
 
+func (r *IndexedRows) findRecordByKey(sortKey []byte) record {
+	_, found := r.findRecord(sortKey, xxhash.Sum64(sortKey))
+	return found
+}
+
 // prefetchRecord selects the record by the tag alone.
 func (r *IndexedRows) prefetchRecord(hash uint64) {
 	for slotIndex := r.getSlotIndex(hash); r.slots[slotIndex] != 0; slotIndex = r.getSlotIndex(uint64(slotIndex + 1)) {
@@ -86,7 +93,7 @@ func (r *IndexedRows) prefetchRecord(hash uint64) {
 
 // GetRow returns the row of sortKey, absent or not, unless its value is omitted.
 func (r *IndexedRows) GetRow(sortKey []byte) (stored layout.Row, isKnown bool) {
-	_, found := r.findRecord(sortKey, xxhash.Sum64(sortKey))
+	found := r.findRecordByKey(sortKey)
 	isKnown = found == nil || found.decodeRow(&stored)
 	return stored, isKnown
 }
@@ -115,13 +122,13 @@ func (r *IndexedRows) setRow(sortKey []byte, changed layout.Row) {
 	case !previous.isAbsent():
 		r.rowCount, r.rowBytes = r.rowCount-1, r.rowBytes-previous.getSizeBytes()
 	}
-	sizeBytes := recordHeaderBytes + len(sortKey) + len(selectStoredValue(changed))
+	sizeBytes := recordHeaderBytes + len(sortKey) + len(selectStoredValue(changed, r.isMetadata))
 	if changed.Version != 0 {
 		r.rowCount, r.rowBytes = r.rowCount+1, r.rowBytes+sizeBytes
 	}
 	chunk := r.reserveBytes(sizeBytes)
 	r.slots[slotIndex] = getTag(hash) | uint32(r.lastChunkIndex<<offsetBits|len(*chunk))
-	*chunk = appendRecord(*chunk, sortKey, changed)
+	*chunk = appendRecord(*chunk, sortKey, changed, r.isMetadata)
 	// The cost of a rebuild is in proportion to the writes that lead to any of these limits.
 	if len(r.order) == cap(r.order) || r.lastChunkIndex == maxChunkCount-1 || r.chunkBytes > r.getUsefulBytes()*7/4 {
 		r.rebuildChunks()
@@ -155,7 +162,7 @@ func (r *IndexedRows) rebuildChunks() {
 			records = append(records, current[:current.getSizeBytes()]...)
 		}
 	}
-	*r = indexRecords(records, offsets)
+	*r = indexRecords(records, offsets, r.isMetadata)
 }
 
 func (r *IndexedRows) getAllocatedBytes() int {

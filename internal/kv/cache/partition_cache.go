@@ -47,6 +47,10 @@ type Range struct {
 	FailedGetCount int
 }
 
+func (r *Range) hasAllValues() bool {
+	return r.IsComplete && !r.Rows.isMetadata
+}
+
 func (r *Range) coversSortKey(sortKey []byte) bool {
 	if r.IsComplete || r.Upper == nil {
 		return r.IsComplete
@@ -144,11 +148,15 @@ type partitionCache struct {
 	oldest *cachedPartition
 }
 
-// addRangeLocked replaces the partition's range, unless that is complete or added has none.
+// addRangeLocked replaces the partition's range, unless that has all its values or added has no range. Metadata replaces nothing.
 func (c *partitionCache) addRangeLocked(stripe *cacheStripe, added Range) {
-	if current := stripe.findPartitionLocked(added.Prefix); current != nil && !added.IsComplete {
+	current := stripe.findPartitionLocked(added.Prefix)
+	if current != nil && added.Rows.isMetadata {
+		return
+	}
+	if current != nil && !added.IsComplete {
 		added.FailedGetCount = max(added.FailedGetCount, current.FailedGetCount)
-		if current.IsComplete || added.Upper == nil {
+		if current.hasAllValues() || added.Upper == nil {
 			current.FailedGetCount = added.FailedGetCount
 			return
 		}
@@ -268,7 +276,7 @@ func (c *Shard) IsWorthLoading(prefix []byte, getCount int) bool {
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
 	known := stripe.findPartitionLocked(prefix)
-	return known == nil || !known.IsComplete && getCount >= min(2*known.FailedGetCount, MaxGetsPerLoad) && getCount > known.FailedGetCount
+	return known == nil || !known.hasAllValues() && getCount >= min(2*known.FailedGetCount, MaxGetsPerLoad) && getCount > known.FailedGetCount
 }
 
 // FillPartition is FillRow for a partition or a range of one. It retains the memory of loaded.

@@ -23,20 +23,20 @@ const (
 
 const (
 	flagHashExpiry byte = 1 << iota
-	// flagOmittedValue marks a row whose value exceeds MaxValueBytes.
+	// flagOmittedValue marks a record that lacks its row's value. It still has the length of that.
 	flagOmittedValue
 )
 
-func selectStoredValue(stored layout.Row) []byte {
-	if len(stored.Value) > MaxValueBytes {
+func selectStoredValue(stored layout.Row, isMetadata bool) []byte {
+	if len(stored.Value) > MaxValueBytes || isMetadata && len(stored.Value) > maxMetadataValueBytes {
 		return nil
 	}
 	return stored.Value
 }
 
-func appendRecord(buffer, sortKey []byte, stored layout.Row) []byte {
+func appendRecord(buffer, sortKey []byte, stored layout.Row, isMetadata bool) []byte {
 	var header [recordHeaderBytes]byte
-	value := selectStoredValue(stored)
+	value := selectStoredValue(stored, isMetadata)
 	if len(value) < len(stored.Value) {
 		header[flagsOffset] = flagOmittedValue
 	}
@@ -46,7 +46,7 @@ func appendRecord(buffer, sortKey []byte, stored layout.Row) []byte {
 	binary.LittleEndian.PutUint64(header[versionOffset:], stored.Version)
 	binary.LittleEndian.PutUint64(header[expiryOffset:], stored.ExpiresAtMs)
 	binary.LittleEndian.PutUint32(header[keyLengthOffset:], uint32(len(sortKey)))
-	binary.LittleEndian.PutUint32(header[valueLengthOffset:], uint32(len(value)))
+	binary.LittleEndian.PutUint32(header[valueLengthOffset:], uint32(len(stored.Value)))
 	return append(append(append(buffer, header[:]...), sortKey...), value...)
 }
 
@@ -55,8 +55,16 @@ func (r record) getSortKey() []byte {
 	return r[recordHeaderBytes:end:end]
 }
 
+func (r record) getValueBytes() int {
+	return int(binary.LittleEndian.Uint32(r[valueLengthOffset:]))
+}
+
 func (r record) getSizeBytes() int {
-	return recordHeaderBytes + len(r.getSortKey()) + int(binary.LittleEndian.Uint32(r[valueLengthOffset:]))
+	sizeBytes := recordHeaderBytes + int(binary.LittleEndian.Uint32(r[keyLengthOffset:]))
+	if r[flagsOffset]&flagOmittedValue == 0 {
+		sizeBytes += r.getValueBytes()
+	}
+	return sizeBytes
 }
 
 func (r record) isAbsent() bool {
@@ -66,7 +74,7 @@ func (r record) isAbsent() bool {
 // decodeRow reports whether decoded has its value.
 func (r record) decodeRow(decoded *layout.Row) (isKnown bool) {
 	start := recordHeaderBytes + int(binary.LittleEndian.Uint32(r[keyLengthOffset:]))
-	end := start + int(binary.LittleEndian.Uint32(r[valueLengthOffset:]))
+	end := r.getSizeBytes()
 	decoded.Version, decoded.ExpiresAtMs = binary.LittleEndian.Uint64(r[versionOffset:]), binary.LittleEndian.Uint64(r[expiryOffset:])
 	decoded.IsHashExpiry, decoded.Value = r[flagsOffset]&flagHashExpiry != 0, r[start:end:end]
 	return r[flagsOffset]&flagOmittedValue == 0
@@ -76,18 +84,26 @@ func (r record) decodeRow(decoded *layout.Row) (isKnown bool) {
 type RowList struct {
 	records []byte
 	offsets []uint32
+	// isMetadata omits the values above maxMetadataValueBytes.
+	isMetadata bool
 }
 
 // Reset removes all rows and keeps the memory.
 func (l *RowList) Reset() *RowList {
-	l.records, l.offsets = l.records[:0], l.offsets[:0]
+	*l = RowList{records: l.records[:0], offsets: l.offsets[:0]}
+	return l
+}
+
+// ResetForMetadata is Reset for a list that keeps only short values, as do the rows that are built from it.
+func (l *RowList) ResetForMetadata() *RowList {
+	l.Reset().isMetadata = true
 	return l
 }
 
 // AppendRow copies a row that is not absent.
 func (l *RowList) AppendRow(sortKey []byte, stored layout.Row) {
 	l.offsets = append(l.offsets, uint32(len(l.records)))
-	l.records = appendRecord(l.records, sortKey, stored)
+	l.records = appendRecord(l.records, sortKey, stored, l.isMetadata)
 }
 
 // Len returns the number of rows.
@@ -112,5 +128,5 @@ func (l *RowList) Reverse() {
 
 // BuildIndex returns a copy of the rows, which must be in ascending order.
 func (l *RowList) BuildIndex() IndexedRows {
-	return indexRecords(slices.Clone(l.records), l.offsets)
+	return indexRecords(slices.Clone(l.records), l.offsets, l.isMetadata)
 }
