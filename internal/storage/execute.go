@@ -2,6 +2,7 @@ package storage
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,56 +53,31 @@ type execution struct {
 	fills *fillReport
 	// unfinished counts the parts, plus one while they are being created.
 	unfinished atomic.Int32
+
+	// These are the memory of request, of the first readSet and of the response.
+	decoded  wire.Request
+	reads    readSet
+	response wire.Response
+	load     wire.Load
 }
 
-// writeSet returns the results of one shard's writes to their execution.
-type writeSet struct {
-	replica.Write
-	execution *execution
-	member    *replica.Replica
-	// indexes gives the position in the execution of each operation in Request.
-	indexes []int
-}
+var executionPool = sync.Pool{New: func() any { return new(execution) }}
 
-func (w *writeSet) add(index int) {
-	w.indexes = append(w.indexes, index)
-	operation := w.execution.request.Operations[index]
-	if w.execution.call.Arena != nil {
-		operation = operation.CloneVT()
-	}
-	w.Request.Operations = append(w.Request.Operations, operation)
-}
-
-func (w *writeSet) finish(results []*wire.Result) {
-	if !slices.ContainsFunc(results, isRepeatedRefusal) {
-		w.returnResults(results)
-		return
-	}
-	w.execution.isDelayUnrelated.Store(true)
-	go func() {
-		w.execution.node.scope.Run(func() { w.execution.node.repeatAfterIntents(w.member, &w.Write, results) })
-		w.returnResults(results)
-	}()
-}
-
-func (w *writeSet) returnResults(results []*wire.Result) {
-	for position, index := range w.indexes {
-		w.execution.results[index] = results[position]
-	}
-	for longest := &w.execution.invalidationWait; w.InvalidationWait > 0; {
-		if known := longest.Load(); longest.CompareAndSwap(known, max(known, int64(w.InvalidationWait))) {
-			break
-		}
-	}
-	w.execution.finishPart()
+// recycle is for an execution that has replied, and that no other goroutine has seen since it started. That holds for most
+// quorum reads, which are most requests. A late confirmation or a replica can still refer to any other.
+func (e *execution) recycle() {
+	clear(e.reads.shards)
+	*e = execution{reads: readSet{shards: e.reads.shards[:0], shardSlots: e.reads.shardSlots[:0]}}
+	executionPool.Put(e)
 }
 
 // Limiter returns the limiter that the node's server must share.
 func (n *Node) Limiter() *quota.Limiter { return n.limiter }
 
 func (n *Node) handleExecute(call *transport.Call) {
-	request, err := call.Arena.DecodeRequest(call.Payload)
-	if err != nil {
+	e := executionPool.Get().(*execution)
+	request := &e.decoded
+	if err := call.Arena.DecodeRequestInto(request, call.Payload); err != nil {
 		call.Fail(err)
 		call.CloseConnection()
 		return
@@ -125,13 +101,17 @@ func (n *Node) handleExecute(call *transport.Call) {
 	}
 	if request.ReadQuery != nil && len(request.Operations) == 0 {
 		n.answerReadQuery(call, request)
+		e.recycle()
 		return
 	}
 	if failure := request.CheckShardKey(); failure != nil {
 		call.Reply(&wire.Response{Failure: failure})
 		return
 	}
-	e := &execution{node: n, call: call, request: request, deadline: call.ReceivedAt.Add(request.Timeout())}
+	e.node = n
+	e.call = call
+	e.request = request
+	e.deadline = call.ReceivedAt.Add(request.Timeout())
 	if request.CachePosition != nil {
 		e.fills = &fillReport{}
 	}
@@ -165,19 +145,29 @@ func (e *execution) run() {
 	// A read that may overlap a write goes through the log with it, which keeps them in request order.
 	footprint := batchorder.NewFootprint(operations)
 	defer footprint.Release()
-	reads := readSet{execution: e}
+	reads := &e.reads
+	reads.execution = e
 	var writes writeRouter
 	var versionGate entryVersionGate
+	isQuorumRead := e.request.ReadQuery != nil
+	// hash and position are those of the last operation that was routed.
+	var routed *wire.Operation
+	var hash uint64
+	var position int
 	for index, operation := range operations {
 		if operation.Type == wire.OpRedisWrite && operation.HasRedisEnvelope(wire.RedisScriptEnvelope) {
+			isQuorumRead = false
 			e.startScript(table, index)
 			continue
 		}
 		if e.results[index] = kv.ValidateOperation(e.request.NamespaceId, operation); e.results[index] != nil {
 			continue
 		}
-		hash := operation.RoutingHash(e.request.ShardKey)
-		position := e.findShard(table, hash, index)
+		if routed == nil || position < 0 || !operation.HasSameRoute(routed) {
+			hash = operation.RoutingHash(e.request.ShardKey)
+			position = e.findShard(table, hash, index)
+			routed = operation
+		}
 		switch {
 		case position < 0:
 		case (operation.Type == wire.OpListKeys || operation.Type == wire.OpReadChanges) && e.request.ReadQuery != nil:
@@ -200,7 +190,10 @@ func (e *execution) run() {
 	}
 	writes.submit()
 	reads.execute()
-	e.finishPart()
+	isUnshared := isQuorumRead && len(writes) == 0 && e.diskWork == nil
+	if e.finishPart(); isUnshared {
+		e.recycle()
+	}
 }
 
 // findShard returns the position of hash in table.ByHash. If no replica can serve it, it refuses the operation at index and returns -1.
@@ -229,7 +222,9 @@ func (e *execution) finishPart() {
 		// The transport then limits the backlog itself.
 		e.call.AssignTenant(nil)
 	}
-	e.reply(&wire.Response{Results: e.results, ReadEvidence: e.evidence})
+	e.response.Results = e.results
+	e.response.ReadEvidence = e.evidence
+	e.reply(&e.response)
 }
 
 func (e *execution) getResult(index int) (*wire.Operation, *wire.Result) {
@@ -267,13 +262,14 @@ func (e *execution) reply(response *wire.Response) {
 		e.chargeResponse(now)
 	}
 	e.span.End(response, e.queueDelay)
-	response.Load = &wire.Load{
+	e.load = wire.Load{
 		OutstandingCalls: uint32(e.node.limiter.OutstandingCalls()),
 		QueueDelayUs:     uint32(controller.GetDelay(now, admission.Queue).Microseconds()),
 		ResidenceUs:      uint32(now.Sub(e.call.ReceivedAt).Microseconds()),
 		ShedReport:       convertReport(controller.GetReport()),
 		FullShardIds:     e.node.getFullShardIDs(),
 	}
+	response.Load = &e.load
 	if report := e.request.ConcurrencyReport; report != nil {
 		response.Load.FleetMeanConcurrency = e.node.gateways.load.exchangeReport(now, report, len(e.node.gateways.list.load().GetAddresses()))
 	}
@@ -283,33 +279,6 @@ func (e *execution) reply(response *wire.Response) {
 	e.call.Reply(response)
 	e.memory.charge.Release()
 	e.call.Arena.Release()
-}
-
-// writeRouter groups operations into one writeSet per replica.
-type writeRouter map[*replica.Replica]*writeSet
-
-func (w *writeRouter) add(e *execution, member *replica.Replica, index int) {
-	if *w == nil {
-		*w, e.usesLog = make(writeRouter), true
-	}
-	writes := (*w)[member]
-	if writes == nil {
-		writes = &writeSet{execution: e, member: member}
-		request := &wire.Request{NamespaceId: e.request.NamespaceId, ShardKey: e.request.ShardKey, DefaultTtlMs: e.request.DefaultTtlMs}
-		writes.Write = replica.Write{Request: request, Deadline: e.deadline, Finish: writes.finish}
-		(*w)[member] = writes
-	}
-	writes.add(index)
-}
-
-// submit queues each writeSet on its replica, or refuses it.
-func (w writeRouter) submit() {
-	for member, writes := range w {
-		e := writes.execution
-		writes.Request.MaxResponseBytes = uint32(max(e.request.ResponseBudget()/len(w), 1))
-		e.unfinished.Add(1)
-		e.node.submitWrite(member, &writes.Write)
-	}
 }
 
 // submitWrite queues write on member, or refuses it.

@@ -56,16 +56,16 @@ func (s *readSet) finishQuorumRead() {
 	e := s.execution
 	query := e.request.ReadQuery
 	e.evidence = e.node.collectEvidence(e.call.Arena, query)
-	described := make([]*wire.ReadEvidence, len(s.shards))
 	for index := range s.shards {
 		read := &s.shards[index]
 		if position := slices.Index(query.ShardIds, read.replica.ShardID); position >= 0 && e.evidence != nil {
-			described[index] = e.evidence[position]
-			read.describeData(described[index])
+			read.evidence = e.evidence[position]
+			read.describeData(read.evidence)
 		}
 	}
 	for index, target := range s.targets {
-		call, read, evidence := &s.calls[index], &s.shards[target.shardIndex], described[target.shardIndex]
+		call, read := &s.calls[index], &s.shards[target.shardIndex]
+		evidence := read.evidence
 		if evidence.GetDataIndex() == 0 || call.NeedsLog || call.Hash > read.lastHash || !call.Operation.AllowsQuorumRead() {
 			e.results[target.operationIndex] = read.replica.BuildNotLeader()
 			continue

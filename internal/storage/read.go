@@ -54,6 +54,8 @@ type shardRead struct {
 	hasFailed  bool
 	// lastHash is the end of the hashes that the shard still owned after the read.
 	lastHash uint64
+	// evidence is nil unless the request's ReadQuery names the shard.
+	evidence *wire.ReadEvidence
 }
 
 type readTarget struct {
@@ -69,8 +71,8 @@ var (
 
 func (s *readSet) add(table *replica.Table, position int, hash uint64, operationIndex int) {
 	e := s.execution
-	if s.shardSlots == nil {
-		s.shardSlots = make([]int32, len(table.ByHash))
+	if len(s.shardSlots) == 0 {
+		s.shardSlots = append(s.shardSlots, make([]int32, len(table.ByHash))...)
 		s.calls = readCallPool.Allocate(e.call.Arena, len(e.results)-operationIndex)[:0]
 		s.targets = readTargetPool.Allocate(e.call.Arena, cap(s.calls))[:0]
 		s.clock = e.node.peers.ReadClock()

@@ -71,20 +71,25 @@ func DecodeResponse(payload []byte) (*Response, error) { return (*Arena)(nil).De
 // request IDs alias payload; every other field is a copy. Unlike the generated decoder it is safe for
 // untrusted input: it returns ErrTooManyOperations, ErrNestingTooDeep or ErrFieldTooLarge before allocating past a limit.
 func (a *Arena) DecodeRequest(payload []byte) (*Request, error) {
-	return a.decodeRequest(payload, false)
+	return a.decodeRequest(&Request{}, payload, false)
+}
+
+// DecodeRequestInto is DecodeRequest into request, which must be empty.
+func (a *Arena) DecodeRequestInto(request *Request, payload []byte) error {
+	_, err := a.decodeRequest(request, payload, false)
+	return err
 }
 
 // DecodeClientRequest is DecodeRequest for a gateway. It skips the messages that only gateways set, and limits unknown fields.
 func (a *Arena) DecodeClientRequest(payload []byte) (*Request, error) {
-	return a.decodeRequest(payload, true)
+	return a.decodeRequest(&Request{}, payload, true)
 }
 
-func (a *Arena) decodeRequest(payload []byte, isFromClient bool) (*Request, error) {
+func (a *Arena) decodeRequest(request *Request, payload []byte, isFromClient bool) (*Request, error) {
 	unknownLimitBytes, queryBytes := math.MaxInt, 0
 	if isFromClient {
 		unknownLimitBytes = maxUnknownBytes
 	}
-	request := &Request{}
 	operations, err := allocateRepeated(a, &OperationPool, payload, tagRequestOperations, MaxBatchOperations)
 	if err != nil {
 		return nil, err

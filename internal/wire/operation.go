@@ -37,6 +37,12 @@ func (x *Operation) RoutingHash(shardKey *ShardKey) uint64 {
 	return shardKey.HashPartition(x.PartitionKey)
 }
 
+// HasSameRoute returns true only if both operations have the same RoutingHash.
+func (x *Operation) HasSameRoute(other *Operation) bool {
+	return x.Type != OpListKeys && other.Type != OpListKeys && x.GetOptions().GetHashRange() == other.GetOptions().GetHashRange() &&
+		string(x.PartitionKey) == string(other.PartitionKey)
+}
+
 // AddsData reports whether a shard with full disks refuses the operation.
 func (x *Operation) AddsData() bool {
 	return x.Type.StoresRow() || x.isRestoreLoad() || x.HasRedisFlag(RedisAddsData) ||
