@@ -25,7 +25,7 @@ func (b *Batch) getPreviousRow(key []byte, operation *wire.Operation) (previous 
 			}
 			cached, status = sh.cache.GetRowMetadata(key)
 		}
-		if status == cache.MetadataFound && !(cached.IsValueOmitted && readsValue(operation)) {
+		if status == cache.MetadataFound && (!cached.IsValueOmitted || !readsValue(operation)) {
 			return b.view.auxiliary.resolveRowAt(key, cached.Row), cached.ValueBytes, nil
 		}
 	}
