@@ -109,6 +109,8 @@ func (b *Batch) applySingleMutation(target partition, operation *wire.Operation)
 	switch kind := operation.Type; {
 	case kind == wire.OpPut || kind == wire.OpDelete || kind == wire.OpIncrement || kind == wire.OpSetTTL && wire.RuleSetTTL.IsActive(b.state.EntryVersion):
 		return b.applyRowMutation(key, operation)
+	case kind == wire.OpCheck && wire.RuleChecks.IsActive(b.state.EntryVersion):
+		return b.applyRowMutation(key, operation)
 	case kind != wire.OpDeleteRange:
 		return wire.NewFailure(wire.CodeInvalidArgument, "operation type=%d is not valid here", operation.Type), nil
 	case !b.meter.ChargeWrite(len(key)):
@@ -130,19 +132,24 @@ func (b *Batch) applyRowMutation(key []byte, operation *wire.Operation) (*wire.R
 	options := operation.Options
 	var previous layout.Row
 	if readsRow(operation) {
-		stored, err := b.getRow(key)
+		stored, valueBytes, err := b.getPreviousRow(key, operation)
 		if err != nil {
 			return nil, err
 		}
 		if stored.IsLive(b.state.TimeMs) {
 			previous = stored
+		} else {
+			valueBytes = 0
 		}
-		if !b.meter.ChargeRead(len(key) + len(previous.Value)) {
+		if !b.meter.ChargeRead(len(key) + valueBytes) {
 			return b.newWorkLimitResult(), nil
 		}
 	}
 	if failure := checkCondition(operation, previous.Version); failure != nil {
 		return failure, nil
+	}
+	if operation.Type == wire.OpCheck {
+		return &wire.Result{Version: previous.Version, ExpiresAtMs: previous.ExpiresAtMs}, nil
 	}
 	writtenBytes := len(key) + len(operation.Value)
 	if operation.Type == wire.OpSetTTL {
@@ -173,6 +180,9 @@ func (b *Batch) applyRowMutation(key []byte, operation *wire.Operation) (*wire.R
 
 // storeRow is putRow with a new expiry time, unless ttlMs is 0. It returns the result of the write.
 func (b *Batch) storeRow(key []byte, updated layout.Row, ttlMs uint64) *wire.Result {
+	if ttlMs == 0 && updated.ExpiresAtMs == 0 {
+		ttlMs = b.defaultTTLMs
+	}
 	if ttlMs != 0 {
 		updated.ExpiresAtMs, updated.IsHashExpiry = b.ttlStartMs+ttlMs, false
 	}
@@ -188,9 +198,14 @@ func (b *Batch) storeRow(key []byte, updated layout.Row, ttlMs uint64) *wire.Res
 func (b *Batch) putRow(key []byte, updated layout.Row) (replaced layout.Row) {
 	b.state.LastVersion++
 	updated.Version = b.state.LastVersion
+	return b.storeVersionedRow(key, updated, b.state.TimeMs)
+}
+
+// storeVersionedRow is putRow for a row that has its version, and was written at timeMs.
+func (b *Batch) storeVersionedRow(key []byte, updated layout.Row, timeMs uint64) (replaced layout.Row) {
 	b.endWatchesOfRow(key)
 	b.change.addRow(key, updated)
-	return b.view.pendingRows.setRow(key, b.adaptToHashHeader(key, updated))
+	return b.view.pendingRows.setRow(key, b.adaptToHashHeader(key, updated, timeMs))
 }
 
 // deleteRow, deletePrefix and putRow are the only ways in which a client's write changes rows, so that the feed misses none.
@@ -233,6 +248,10 @@ func (b *Batch) applyIncrement(key []byte, operation *wire.Operation, previous l
 	sum := current + delta
 	if (sum > current) != (delta > 0) {
 		return wire.NewFailure(wire.CodeIntegerOverflow, "increment=%d overflows value=%d of sort_key=%q", delta, current, operation.SortKey)
+	}
+	if options := operation.Options; options.HasMinimum() && sum < *options.Minimum && wire.RuleMinimum.IsActive(b.state.EntryVersion) {
+		return wire.NewFailure(wire.CodeConditionFailed, "increment=%d would change value=%d of sort_key=%q to %d, which is below minimum=%d",
+			delta, current, operation.SortKey, sum, *options.Minimum)
 	}
 	value := strconv.AppendInt(nil, sum, 10)
 	ttlMs := operation.GetOptions().GetTtlMs()
