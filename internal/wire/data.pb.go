@@ -2089,7 +2089,9 @@ type ShedReport struct {
 	Keys   []uint64  `protobuf:"fixed64,1,rep,packed,name=keys,proto3" json:"keys,omitempty"`
 	Levels []float32 `protobuf:"fixed32,2,rep,packed,name=levels,proto3" json:"levels,omitempty"`
 	// has_debt means that the write rate is near or above what the node's compactions can sustain.
-	HasDebt       bool `protobuf:"varint,3,opt,name=has_debt,json=hasDebt,proto3" json:"has_debt,omitempty"`
+	HasDebt bool `protobuf:"varint,3,opt,name=has_debt,json=hasDebt,proto3" json:"has_debt,omitempty"`
+	// The fraction of the node's load that comes from actions whose first request reached it. Gateways shed those first.
+	LocalShare    float32 `protobuf:"fixed32,530,opt,name=local_share,json=localShare,proto3" json:"local_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2143,6 +2145,13 @@ func (x *ShedReport) GetHasDebt() bool {
 		return x.HasDebt
 	}
 	return false
+}
+
+func (x *ShedReport) GetLocalShare() float32 {
+	if x != nil {
+		return x.LocalShare
+	}
+	return 0
 }
 
 // ConcurrencyReport is a gateway's recent mean of outstanding calls.
@@ -2673,12 +2682,14 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"cluster_id\x18\f \x01(\x06R\tclusterId\x12\x1e\n" +
 	"\n" +
 	"generation\x18n \x01(\x04R\n" +
-	"generation\"S\n" +
+	"generation\"u\n" +
 	"\n" +
 	"ShedReport\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\x06R\x04keys\x12\x16\n" +
 	"\x06levels\x18\x02 \x03(\x02R\x06levels\x12\x19\n" +
-	"\bhas_debt\x18\x03 \x01(\bR\ahasDebt\"T\n" +
+	"\bhas_debt\x18\x03 \x01(\bR\ahasDebt\x12 \n" +
+	"\vlocal_share\x18\x92\x04 \x01(\x02R\n" +
+	"localShare\"T\n" +
 	"\x11ConcurrencyReport\x12\x1d\n" +
 	"\n" +
 	"gateway_id\x18\x01 \x01(\x06R\tgatewayId\x12 \n" +
