@@ -124,6 +124,7 @@ linters:
             - github.com/kiwave/kvgate/internal/batchorder
             - github.com/kiwave/kvgate/internal/health
             - github.com/kiwave/kvgate/internal/kv
+            - github.com/kiwave/kvgate/internal/usage
             - github.com/kiwave/kvgate/internal/quota
             - github.com/kiwave/kvgate/internal/raftlog
             - github.com/kiwave/kvgate/internal/redis/scriptrun

@@ -41,7 +41,7 @@ func summarizeStoredBytes(report usage.StoredReport) *storedSummary {
 		for _, namespace := range report.Namespaces[maxListedNamespaces:] {
 			remainder.StoredBytes += namespace.StoredBytes
 		}
-		summary.Namespaces = append(report.Namespaces[:maxListedNamespaces:maxListedNamespaces], remainder)
+		summary.Namespaces = append(summary.Namespaces[:maxListedNamespaces:maxListedNamespaces], remainder)
 	}
 	return summary
 }

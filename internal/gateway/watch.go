@@ -63,6 +63,7 @@ func callWithTimeout(ctx context.Context, timeout time.Duration, channel *transp
 // watchLeadership follows the shards that node leads, and announces the gateway to it.
 func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode, clusterID uint64) {
 	g.waitForInitialPolicy()
+	g.startGoroutine(func() { g.registerProcess(ctx, node, clusterID) })
 	var digest uint64
 	var announced []*wire.ShardLeader
 	g.repeatPoll(ctx, "leadership", func() error {
