@@ -10,3 +10,56 @@ One machine cannot answer these, because its processes share cores, one disk and
 3. What fails in the drill itself, before it runs once at five times the size?
 
 The smallest cluster that answers them has 24 storage machines, since a stage's fan-out stops growing at about that size, and two gateways for each.
+
+## Method
+
+The storage machines have 2 cores and 34 shards each. The 48 gateways and 32 generators have 1 core, with 2,000 clients of 400 tenants and 4,000 users. There are three zones, TLS and fsync.
+The workload is `chat-declared` with 700 writes a second to the shared keys, in the scenarios `drill-steps` and `drill`. Traffic passes through a user-space tunnel on the machines' own
+cores, with a least round trip of 2 ms, and processors differ by up to a factor of 2. Packets are counted on the interface that kvgate uses. CPU shares come from `/proc` every 5 s.
+Every figure is one run.
+
+## First run: commit c497aac9
+
+No answer was wrong. The two histories have 72,577 operations and no violation, with a clock error of at most 13 ms, and 4.2 million reads of shared keys were compared across generators.
+
+| Offered actions/s | 335 | 670 | 1,005 | 1,340 | 1,608 | 1,943 | 2,680 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Unsuccessful | 0 | 2.1% | 1.3% | 1.1% | 0.1% | 2.5% | 11% |
+| Action p50, ms | 133 | 136 | 189 | 233 | 360 | 745 | 1,810 |
+| Data frames per action | 194 | 163 | 153 | 142 | 134 | 131 | 119 |
+| Probe and heartbeat frames per action | 91 | 52 | 40 | 30 | 27 | 25 | 24 |
+| Cache hit ratio | 0.51 | 0.57 | 0.59 | 0.63 | 0.65 | 0.63 | 0.64 |
+| A shared write: p50, p99, ms | 43, 140 | 44, 199 | 63, 222 | 71, 205 | 99, 289 | 188, 522 | 307, 1,278 |
+
+By the definition the capacity was 335 actions/s, because of the refusals. p99 was 1.6 s at 1,608, and the highest goodput 2,376.
+
+| Share of a machine's time at 1,340 actions/s, mean | The process | The tunnel and the kernel | Withheld by the host (worst machine) | Idle or on disk | Packets sent per action |
+| --- | --- | --- | --- | --- | --- |
+| Storage | 29% | 34% | 14% (64%) | 23% | 95 |
+| Gateways | 22% | 37% | 10% (58%) | 32% | 84 |
+| Generators | 20% | 26% | 8% (56%) | 46% | 40 |
+
+The drill ran at 1,000 actions/s. Its baseline had a p50 of 173 ms, a p99 of 549 ms and no refusal.
+
+| Event | Actions until the next one | Refused | Failed | Concurrency ratio | Recovery |
+| --- | --- | --- | --- | --- | --- |
+| A burst of 5,000 actions/s for 20 s; goodput 2,306 | 157,622 | 55,047 | 0 | 1.12 | Not met |
+| A configuration of 400 tenants, on all gateways in 1.1 s | 35,162 | 90 | 0 | 1.14 | Not met |
+| A storage machine is destroyed | 37,946 | 1,378 | 0 | 1.20 | Not met |
+| A power loss of 5 s | 44,914 | 260 | 0 | 1.13 | Not met |
+| A storage clock steps 1 hour ahead | 36,966 | 2,767 | 0 | 1.17 | Not met |
+| A zone is cut off for 30 s | 108,738 | 8,973 | 102 | 1.19 | Not met |
+
+The p50 was back at its baseline 2 s after the burst. But no event was followed by 30 s without a slow or refusing window, and most of those windows had nothing to do with the event.
+
+### What it found
+
+- **The slowest storage machine set everyone's admission.** At any time two or three of them lost 40 to 60% of their CPU time to the host, and which ones changed every 10 to 60 s. Nodes were
+  evicted as slow 17 times in the drill, and before an eviction the node usually shed for 1 to 14 s. [local-shedding.md](local-shedding.md) has the fix.
+- **Storage, not the gateways, is now the bottleneck,** and much of its cost is fixed. At 335 actions/s its machines were 43% busy, with 15,000 probe and 10,000 heartbeat frames a second and the shared writes.
+- **Clients that start under one action a second** sent half as many probes as requests, and caused 550 to 875 TLS handshakes a second.
+- **Nearly every cache read that missed** found no entry at all. Few were invalidated.
+- In the drill itself: a fetch of all machines' files exceeded its size limit, so the generators' results must be fetched alone. All faults must be in one zone, or shards lose their quorum.
+
+Not built: giving a starved node's leaderships away in proportion to what it sheds. It would shorten those episodes to about a second, but the starvation moves between machines about as fast as
+a probation lasts, and the controller would have to stop balancing by count.
