@@ -32,6 +32,9 @@ type Sample struct {
 	SyncAge, ReadAge, BlockedAge time.Duration
 	// QueueDelay is the recent wait of a request, and SheddingAge the time since one was last refused.
 	QueueDelay, SheddingAge time.Duration
+	// Throughput is the recent cost of requests per second. IsDemandSteady means that no more is offered than usual.
+	Throughput     float64
+	IsDemandSteady bool
 	// HasQueuedRequests means that a request waits for a worker now. QueueDelay shows that only afterwards.
 	HasQueuedRequests bool
 	// CPUTime is the CPU time that the process has used, divided by its CPU count.
@@ -61,6 +64,11 @@ type Status struct {
 	// IsOverloaded means that the node recently shed load or was starved of CPU. IsSaturated means that it
 	// shed load with its CPUs in use.
 	IsOverloaded, IsSaturated bool
+	// QueueDelay and Throughput are moving averages of those in Sample.
+	QueueDelay time.Duration
+	Throughput float64
+	// ReleasedFraction is how many of its leaderships the node gives up because it lags. It takes no new ones unless that is 0.
+	ReleasedFraction float64
 	// SlowSyncPercent is the part of recent time for which an fsync had been running too long.
 	SlowSyncPercent uint32
 	// PeakBlockedTime is a decaying maximum of the time for which an operation has been blocked.
@@ -98,6 +106,7 @@ type Monitor struct {
 	config      Config
 	status      Status
 	disk, links eviction
+	lag         lagDetector
 	peers       map[uint64]*peerRecord
 
 	tickAt, cpuTime, blockedTime, readTime time.Duration
@@ -124,6 +133,7 @@ func (m *Monitor) UpdateStatus(now time.Duration, sample Sample, peers []Peer) S
 	m.observeStall(now, sample, isStarved, peers)
 	m.observeDisk(now, sample, m.observeReads(sample, isStarved, peers), peers)
 	m.observeLinks(now, peers)
+	m.observeLag(now, sample, peers)
 	m.status.Condition = max(m.disk.condition, m.links.condition)
 	for _, peer := range peers {
 		if peer.isRecent() {

@@ -24,11 +24,14 @@ func IsUnusable(condition Condition) bool {
 	return condition >= Slow
 }
 
+func (s Status) hasCapacity() bool {
+	return s.Space < SpaceFull && !s.HasWritePressure && !s.IsOverloaded
+}
+
 // ShouldTransfer reports whether a leader should give a shard to the live voter successor. worstOther is
 // as in IsEvicted, and hasMoreSpace is from the leader's Assessment of successor.
 func ShouldTransfer(leader, successor Status, worstOther Condition, hasMoreSpace bool) bool {
-	hasCapacity := successor.Space < SpaceFull && !successor.HasWritePressure && !successor.IsOverloaded
-	if IsEvicted(leader.Condition, worstOther) && (hasCapacity || IsUnusable(leader.Condition)) {
+	if IsEvicted(leader.Condition, worstOther) && (successor.hasCapacity() || IsUnusable(leader.Condition)) {
 		return true
 	}
 	return hasMoreSpace && !IsUnusable(successor.Condition)

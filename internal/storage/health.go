@@ -67,6 +67,10 @@ func (n *Node) advanceHealth() {
 		n.replicas.TickAll()
 		n.logger.Warn("node condition changed", "condition", status.Condition.Name())
 	}
+	if status.ReleasedFraction != previous.ReleasedFraction {
+		n.replicas.TickAll()
+		n.logger.Warn("the fraction of leaderships released for lack of CPU time changed", "fraction", status.ReleasedFraction)
+	}
 	for _, remote := range remotes {
 		n.publishAssessment(remote)
 	}
@@ -88,6 +92,7 @@ func (n *Node) sampleHealth(now time.Duration) health.Sample {
 		HasBacklog:        n.store.HasBacklog(),
 		GatewayCounts:     *n.gateways.countsByZone.Load(),
 	}
+	sample.Throughput, sample.IsDemandSteady = n.admission.GetThroughput()
 	if n.config.ReadCPUTime != nil {
 		sample.CPUTime = n.config.ReadCPUTime() / time.Duration(n.config.CPUCount)
 	}
@@ -151,6 +156,8 @@ func (n *Node) addHealth(heartbeat *wire.Heartbeat) {
 	heartbeat.Congested, heartbeat.Overloaded, heartbeat.Saturated = status.IsCongested, status.IsOverloaded, status.IsSaturated
 	heartbeat.SlowSyncPercent, heartbeat.PeakBlockedMs = status.SlowSyncPercent, uint32(status.PeakBlockedTime.Milliseconds())
 	heartbeat.SyncTimeMs = uint32(status.SyncTime.Milliseconds())
+	heartbeat.QueueDelayUs, heartbeat.Throughput = uint32(status.QueueDelay.Microseconds()), uint32(status.Throughput)
+	heartbeat.ReleasedFraction = float32(status.ReleasedFraction)
 	if recipient := n.peers.List()[heartbeat.Envelope.ToNodeId]; recipient != nil {
 		state := recipient.GetState()
 		heartbeat.ReportedCondition, heartbeat.LinkStallUs = state.Assessment.ReportedCondition, uint32(state.Link.Stall.Microseconds())

@@ -1971,8 +1971,10 @@ type NodeReport struct {
 	// The space that the Raft log, the memtables and uncompacted rows can still take while the live rows do not grow.
 	// An earlier release omits it.
 	DiskGrowthBytes *uint64 `protobuf:"varint,240,opt,name=disk_growth_bytes,json=diskGrowthBytes,proto3,oneof" json:"disk_growth_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The fraction of its leaderships that the node gives up because it lacks CPU time. It should get none unless that is 0.
+	ReleasedFraction float32 `protobuf:"fixed32,530,opt,name=released_fraction,json=releasedFraction,proto3" json:"released_fraction,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -2148,6 +2150,13 @@ func (x *NodeReport) GetDiskReserveBytes() uint64 {
 func (x *NodeReport) GetDiskGrowthBytes() uint64 {
 	if x != nil && x.DiskGrowthBytes != nil {
 		return *x.DiskGrowthBytes
+	}
+	return 0
+}
+
+func (x *NodeReport) GetReleasedFraction() float32 {
+	if x != nil {
+		return x.ReleasedFraction
 	}
 	return 0
 }
@@ -4638,7 +4647,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\atime_ms\x18( \x01(\x04R\x06timeMs\x12,\n" +
 	"\x12suspected_node_ids\x18< \x03(\x06R\x10suspectedNodeIds\"G\n" +
 	"\x11NodeReportRequest\x122\n" +
-	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\x8e\a\n" +
+	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\xbc\a\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12 \n" +
@@ -4663,7 +4672,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0edisk_exhausted\x18Q \x01(\bR\rdiskExhausted\x12\x17\n" +
 	"\atime_ms\x18R \x01(\x03R\x06timeMs\x12,\n" +
 	"\x12disk_reserve_bytes\x18S \x01(\x04R\x10diskReserveBytes\x120\n" +
-	"\x11disk_growth_bytes\x18\xf0\x01 \x01(\x04H\x00R\x0fdiskGrowthBytes\x88\x01\x01B\x14\n" +
+	"\x11disk_growth_bytes\x18\xf0\x01 \x01(\x04H\x00R\x0fdiskGrowthBytes\x88\x01\x01\x12,\n" +
+	"\x11released_fraction\x18\x92\x04 \x01(\x02R\x10releasedFractionB\x14\n" +
 	"\x12_disk_growth_bytes\"\xa6\x02\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +

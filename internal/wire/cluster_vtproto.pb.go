@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 	unsafe "unsafe"
 )
 
@@ -661,6 +662,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.DiskExhausted = m.DiskExhausted
 	r.TimeMs = m.TimeMs
 	r.DiskReserveBytes = m.DiskReserveBytes
+	r.ReleasedFraction = m.ReleasedFraction
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -2597,6 +2599,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ReleasedFraction != that.ReleasedFraction {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5669,6 +5674,14 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReleasedFraction != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ReleasedFraction))))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x95
 	}
 	if len(m.RefusedShardIds) > 0 {
 		var pksize2 int
@@ -8752,6 +8765,9 @@ func (m *NodeReport) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ReleasedFraction != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13934,6 +13950,17 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedShardIds", wireType)
 			}
+		case 530:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFraction", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ReleasedFraction = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23200,6 +23227,17 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedShardIds", wireType)
 			}
+		case 530:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFraction", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ReleasedFraction = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
