@@ -94,6 +94,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Power loss and slow disks on separate machines](power-loss.md)
 - [Getting space back from a full disk](full-disks.md)
 - [Evicting the leaders of a slow storage node](node-health.md)
+- [Nodes that lack some of their CPU time](lagging-nodes.md)
 - [Nodes that change their address](addresses.md)
 - [Controller: placement, repair and rebalancing](controller.md)
 - [One objective for every replica move](placement-objective.md)

@@ -55,11 +55,9 @@ The p50 was back at its baseline 2 s after the burst. But no event was followed 
 ### What it found
 
 - **The slowest storage machine set everyone's admission.** At any time two or three of them lost 40 to 60% of their CPU time to the host, and which ones changed every 10 to 60 s. Nodes were
-  evicted as slow 17 times in the drill, and before an eviction the node usually shed for 1 to 14 s. [local-shedding.md](local-shedding.md) has the fix.
+  evicted as slow 17 times in the drill, and before an eviction the node usually shed for 1 to 14 s. [local-shedding.md](local-shedding.md) and [lagging-nodes.md](lagging-nodes.md) have the fixes.
 - **Storage, not the gateways, is now the bottleneck,** and much of its cost is fixed. At 335 actions/s its machines were 43% busy, with 15,000 probe and 10,000 heartbeat frames a second and the shared writes.
 - **Clients that start under one action a second** sent half as many probes as requests, and caused 550 to 875 TLS handshakes a second.
 - **Nearly every cache read that missed** found no entry at all. Few were invalidated.
 - In the drill itself: a fetch of all machines' files exceeded its size limit, so the generators' results must be fetched alone. All faults must be in one zone, or shards lose their quorum.
 
-Not built: giving a starved node's leaderships away in proportion to what it sheds. It would shorten those episodes to about a second, but the starvation moves between machines about as fast as
-a probation lasts, and the controller would have to stop balancing by count.

@@ -4350,8 +4350,10 @@ type NodeStatus struct {
 	DiskExhausted bool          `protobuf:"varint,80,opt,name=disk_exhausted,json=diskExhausted,proto3" json:"disk_exhausted,omitempty"`
 	// The fault for which a live node gets a replica only as a repair's last resort, or empty.
 	ExclusionCause string `protobuf:"bytes,81,opt,name=exclusion_cause,json=exclusionCause,proto3" json:"exclusion_cause,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in NodeReport.
+	ReleasedFraction float32 `protobuf:"fixed32,530,opt,name=released_fraction,json=releasedFraction,proto3" json:"released_fraction,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -4438,6 +4440,13 @@ func (x *NodeStatus) GetExclusionCause() string {
 		return x.ExclusionCause
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetReleasedFraction() float32 {
+	if x != nil {
+		return x.ReleasedFraction
+	}
+	return 0
 }
 
 type ShardProblem struct {
@@ -4860,7 +4869,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0eleader_node_id\x18\x03 \x01(\x06R\fleaderNodeId\x12(\n" +
 	"\x10learner_node_ids\x18\x04 \x03(\x06R\x0elearnerNodeIds\x12\x1f\n" +
 	"\vshared_zone\x18\x05 \x01(\tR\n" +
-	"sharedZone\"\xbd\x02\n" +
+	"sharedZone\"\xeb\x02\n" +
 	"\n" +
 	"NodeStatus\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12\x12\n" +
@@ -4870,7 +4879,8 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0fdisk_free_bytes\x18\x05 \x01(\x04R\rdiskFreeBytes\x126\n" +
 	"\tcondition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\x12%\n" +
 	"\x0edisk_exhausted\x18P \x01(\bR\rdiskExhausted\x12'\n" +
-	"\x0fexclusion_cause\x18Q \x01(\tR\x0eexclusionCause\"a\n" +
+	"\x0fexclusion_cause\x18Q \x01(\tR\x0eexclusionCause\x12,\n" +
+	"\x11released_fraction\x18\x92\x04 \x01(\x02R\x10releasedFraction\"a\n" +
 	"\fShardProblem\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12 \n" +
 	"\vunavailable\x18\x02 \x01(\bR\vunavailable\x12\x14\n" +

@@ -1479,6 +1479,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Condition = m.Condition
 	r.DiskExhausted = m.DiskExhausted
 	r.ExclusionCause = m.ExclusionCause
+	r.ReleasedFraction = m.ReleasedFraction
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3993,6 +3994,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.ExclusionCause != that.ExclusionCause {
+		return false
+	}
+	if this.ReleasedFraction != that.ReleasedFraction {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7908,6 +7912,14 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReleasedFraction != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ReleasedFraction))))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x95
+	}
 	if len(m.ExclusionCause) > 0 {
 		i -= len(m.ExclusionCause)
 		copy(dAtA[i:], m.ExclusionCause)
@@ -9662,6 +9674,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.ExclusionCause)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReleasedFraction != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18763,6 +18778,17 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExclusionCause = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 530:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFraction", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ReleasedFraction = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28089,6 +28115,17 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ExclusionCause = stringValue
 			iNdEx = postIndex
+		case 530:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFraction", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ReleasedFraction = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
