@@ -47,8 +47,9 @@ func TestLaggingNodeReleasesSomeLeaderships(t *testing.T) {
 			processor.Stall(26 * time.Millisecond)
 			time.Sleep(27 * time.Millisecond)
 		}
+		time.Sleep(time.Second)
 		// The controller must not undo the release during the probation.
-		time.Sleep(7 * time.Second)
+		s.requireNoEviction(func() { time.Sleep(7 * time.Second) })
 		s.WaitUntil(time.Second, checkLeaders(func(entry *wire.NodeStatus) bool {
 			return entry.ReleasedFraction > 0 && entry.LeaderCount > 0 && entry.LeaderCount < shardCount/3-1
 		}))
