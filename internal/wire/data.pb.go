@@ -82,6 +82,8 @@ const (
 	Method_METHOD_WAIT_FOR_CHANGE Method = 401
 	// METHOD_EXECUTE for the OPERATION_TYPE_READ_CHANGES of a continuous backup.
 	Method_METHOD_READ_CHANGE_LOG Method = 402
+	// UsageReport, UsageAnswer. From gateways to one storage node.
+	Method_METHOD_EXCHANGE_USAGE Method = 480
 )
 
 // Enum value maps for Method.
@@ -115,6 +117,7 @@ var (
 		400: "METHOD_READ_CHANGES",
 		401: "METHOD_WAIT_FOR_CHANGE",
 		402: "METHOD_READ_CHANGE_LOG",
+		480: "METHOD_EXCHANGE_USAGE",
 	}
 	Method_value = map[string]int32{
 		"METHOD_UNSPECIFIED":         0,
@@ -145,6 +148,7 @@ var (
 		"METHOD_READ_CHANGES":        400,
 		"METHOD_WAIT_FOR_CHANGE":     401,
 		"METHOD_READ_CHANGE_LOG":     402,
+		"METHOD_EXCHANGE_USAGE":      480,
 	}
 )
 
@@ -2712,7 +2716,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"is_partial\x18\x04 \x01(\bR\tisPartial\x12%\n" +
 	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable\x12\x14\n" +
 	"\x05zones\x182 \x03(\tR\x05zones\x12!\n" +
-	"\fzone_indexes\x183 \x03(\rR\vzoneIndexes*\xb3\x05\n" +
+	"\fzone_indexes\x183 \x03(\rR\vzoneIndexes*\xcf\x05\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eMETHOD_EXECUTE\x10\x01\x12\x10\n" +
@@ -2741,7 +2745,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x10METHOD_TELEMETRY\x10`\x12\x18\n" +
 	"\x13METHOD_READ_CHANGES\x10\x90\x03\x12\x1b\n" +
 	"\x16METHOD_WAIT_FOR_CHANGE\x10\x91\x03\x12\x1b\n" +
-	"\x16METHOD_READ_CHANGE_LOG\x10\x92\x03*\xd6\x04\n" +
+	"\x16METHOD_READ_CHANGE_LOG\x10\x92\x03\x12\x1a\n" +
+	"\x15METHOD_EXCHANGE_USAGE\x10\xe0\x03*\xd6\x04\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x12\n" +
 	"\x0eCODE_NOT_FOUND\x10\x01\x12\x19\n" +
