@@ -26,14 +26,14 @@ linters:
     depguard:
       rules:
         leaves:
-          files: ["**/internal/wire/**", "**/internal/connlimit/**", "**/internal/fdlimit/**", "**/internal/balancer/**", "**/internal/admission/**", "**/internal/raftlog/**", "**/internal/quota/**", "**/internal/schedulerdelay/**", "**/internal/monotonic/**", "!$test"]
+          files: ["**/internal/wire/**", "**/internal/connlimit/**", "**/internal/fdlimit/**", "**/internal/balancer/**", "**/internal/admission/**", "**/internal/raftlog/**", "**/internal/schedulerdelay/**", "**/internal/monotonic/**", "!$test"]
           list-mode: lax
           allow: [github.com/kiwave/kvgate/internal/monotonic, github.com/kiwave/kvgate/internal/admission/fairqueue]
           deny:
             - pkg: github.com/kiwave/kvgate
               desc: this package imports no other kvgate package than monotonic and fairqueue
         wire-only:
-          files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/cachelog/**", "**/internal/httpapi/**", "**/internal/redis/resp/**", "**/internal/redis/rediscmd/**", "**/internal/redis/resp3/**", "**/internal/redis/scriptrun/**", "**/internal/health/**", "!$test"]
+          files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/cachelog/**", "**/internal/httpapi/**", "**/internal/redis/resp/**", "**/internal/redis/rediscmd/**", "**/internal/redis/resp3/**", "**/internal/redis/scriptrun/**", "**/internal/health/**", "**/internal/quota/**", "!$test"]
           list-mode: lax
           allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/admission, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/redis/rediscmd, github.com/kiwave/kvgate/internal/redis/resend, github.com/kiwave/kvgate/internal/redis/redisscript, github.com/kiwave/kvgate/internal/redis/resp3, github.com/kiwave/kvgate/internal/redis/scriptrun, github.com/kiwave/kvgate/internal/quota, github.com/kiwave/kvgate/internal/monotonic, github.com/kiwave/kvgate/internal/transport/eventloop]
           deny:

@@ -27,6 +27,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Shedding for one storage node of many](local-shedding.md)
 - [Levels against server-issued credits](credits.md)
 - [One ledger for calls and bytes](limits.md)
+- [A tenant's limit for the whole fleet](fleet-limit.md)
 - [One overload controller per client process](client-overload.md)
 - [Bursts whose actions differ from the usual ones](mixed-traffic.md)
 - [Connections, handshakes and refusals over HTTP](http-overhead.md)

@@ -68,6 +68,7 @@ func describeEntries(config *wire.ClusterConfig) map[string]string {
 			describeSetting("weight", tenant.Weight),
 			describeSetting("max_calls_per_second", tenant.MaxCallsPerSecond),
 			describeSetting("max_outstanding_calls", tenant.MaxOutstandingCalls),
+			describeSetting("max_fleet_calls_per_second", tenant.MaxFleetCallsPerSecond),
 		)
 	}
 	return entries

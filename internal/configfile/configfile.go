@@ -32,9 +32,10 @@ type document struct {
 }
 
 type tenant struct {
-	Weight              *uint32 `yaml:"weight,omitempty"`
-	MaxCallsPerSecond   *uint32 `yaml:"max_calls_per_second,omitempty"`
-	MaxOutstandingCalls *uint32 `yaml:"max_outstanding_calls,omitempty"`
+	Weight                 *uint32 `yaml:"weight,omitempty"`
+	MaxCallsPerSecond      *uint32 `yaml:"max_calls_per_second,omitempty"`
+	MaxOutstandingCalls    *uint32 `yaml:"max_outstanding_calls,omitempty"`
+	MaxFleetCallsPerSecond *uint32 `yaml:"max_fleet_calls_per_second,omitempty"`
 }
 
 type connections struct {
@@ -109,10 +110,11 @@ func (d *document) buildConfig() (config *wire.ClusterConfig, err error) {
 	for _, name := range slices.Sorted(maps.Keys(d.Tenants)) {
 		entry := d.Tenants[name]
 		config.Tenants = append(config.Tenants, &wire.Tenant{
-			Name:                name,
-			Weight:              readPositive(&err, entry.Weight, "tenants", name, "weight"),
-			MaxCallsPerSecond:   readPositive(&err, entry.MaxCallsPerSecond, "tenants", name, "max_calls_per_second"),
-			MaxOutstandingCalls: readPositive(&err, entry.MaxOutstandingCalls, "tenants", name, "max_outstanding_calls"),
+			Name:                   name,
+			Weight:                 readPositive(&err, entry.Weight, "tenants", name, "weight"),
+			MaxCallsPerSecond:      readPositive(&err, entry.MaxCallsPerSecond, "tenants", name, "max_calls_per_second"),
+			MaxOutstandingCalls:    readPositive(&err, entry.MaxOutstandingCalls, "tenants", name, "max_outstanding_calls"),
+			MaxFleetCallsPerSecond: readPositive(&err, entry.MaxFleetCallsPerSecond, "tenants", name, "max_fleet_calls_per_second"),
 		})
 	}
 	if d.Connections != (connections{}) {
@@ -187,7 +189,10 @@ func Format(config *wire.ClusterConfig) ([]byte, error) {
 		formatted.Namespaces = append(formatted.Namespaces, formatNamespace(entry))
 	}
 	for _, entry := range config.Tenants {
-		formatted.Tenants[entry.Name] = tenant{omitZero(entry.Weight), omitZero(entry.MaxCallsPerSecond), omitZero(entry.MaxOutstandingCalls)}
+		formatted.Tenants[entry.Name] = tenant{
+			omitZero(entry.Weight), omitZero(entry.MaxCallsPerSecond), omitZero(entry.MaxOutstandingCalls),
+			omitZero(entry.MaxFleetCallsPerSecond),
+		}
 	}
 	var buffer bytes.Buffer
 	encoder := yaml.NewEncoder(&buffer)

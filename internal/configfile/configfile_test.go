@@ -12,15 +12,17 @@ const sample = `revision: 3
 namespaces: [default, chat]
 tenants:
   search: {weight: 4, max_calls_per_second: 50_000, max_outstanding_calls: 2000}
-  "007": {}
+  "007": {max_fleet_calls_per_second: 900}
 connections: {max_age: 1m, http_max_age: 1500ms, http_max_requests: 100}
 shards: {max_size_mib: 512, max_calls_per_second: 2000, load_window: 90s, max_count: 64}
 `
 
 var sampleConfig = &wire.ClusterConfig{
-	Revision:    3,
-	Namespaces:  []*wire.Namespace{{Name: "chat"}, {Name: "default"}},
-	Tenants:     []*wire.Tenant{{Name: "007"}, {Name: "search", Weight: 4, MaxCallsPerSecond: 50_000, MaxOutstandingCalls: 2000}},
+	Revision:   3,
+	Namespaces: []*wire.Namespace{{Name: "chat"}, {Name: "default"}},
+	Tenants: []*wire.Tenant{
+		{Name: "007", MaxFleetCallsPerSecond: 900}, {Name: "search", Weight: 4, MaxCallsPerSecond: 50_000, MaxOutstandingCalls: 2000},
+	},
 	Connections: &wire.ConnectionCaps{MaxAgeMs: 60_000, HttpMaxAgeMs: 1500, HttpMaxRequests: 100},
 	Shards:      &wire.ShardLimits{MaxSizeMib: 512, MaxCallsPerSecond: 2000, LoadWindowMs: 90_000, MaxCount: 64},
 }

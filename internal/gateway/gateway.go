@@ -87,6 +87,8 @@ type Gateway struct {
 	// viewMutex serializes the writers of view.
 	viewMutex   sync.Mutex
 	viewChanged chan struct{}
+	// tenantsChanged has capacity 1, and wakes runUsageReports.
+	tenantsChanged chan struct{}
 	// seedChannels reach the seeds that the cluster state does not list under the same address.
 	seedChannels *transport.Pool
 	// silenceDetected has capacity 1, and tells the cluster state's poll to check its source.
@@ -149,6 +151,7 @@ func New(config Config) (*Gateway, error) {
 		directory:         newDirectory(config.Address, config.Zone),
 		prober:            nodeProber{tickDue: make(chan struct{}, 1)},
 		viewChanged:       make(chan struct{}, 1),
+		tenantsChanged:    make(chan struct{}, 1),
 		executions:        map[*execution]struct{}{},
 	}
 	g.largeReads = limits.NewLargeReadScheduler(g.admission.GetSmallRequestDelay)
@@ -170,6 +173,7 @@ func New(config Config) (*Gateway, error) {
 	g.startGoroutine(g.watchGateways)
 	g.startGoroutine(g.rerouteOnViewChange)
 	g.startGoroutine(g.runProber)
+	g.startGoroutine(g.runUsageReports)
 	g.startGoroutine(func() { g.scheduler.Run(g.ctx) })
 	return g, nil
 }

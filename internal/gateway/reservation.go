@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/batchorder"
 	"github.com/kiwave/kvgate/internal/gateway/readplan"
 	"github.com/kiwave/kvgate/internal/quota"
@@ -43,6 +44,7 @@ type resources struct {
 func (e *execution) reserveRequest(now time.Time, callCount, sizeBytes int) *wire.Result {
 	refusal := e.gateway.limiter.Reserve(now, quota.Request{
 		Tenant: e.resources.tenant, Calls: callCount, IsInProgress: e.request.ActionInProgress, IsCharged: e.resources.isRequestCharged,
+		ActionID: e.info.ActionID, IsResumed: e.request.ActionOrigin != 0 && e.info.Tenant != admission.HashTenant(e.request.Tenant),
 		// The limit on calls bounds the overhead of short batches.
 		Bytes: sizeBytes + max(callCount*callOverheadBytes-quota.MaxSmallBytes, 0),
 	}, &e.resources.reservation)

@@ -51,9 +51,16 @@ func (g *Gateway) parseSettings(config *wire.ClusterConfig) settings {
 	quotas := make(map[string]quota.Quota, len(config.GetTenants()))
 	for _, tenant := range config.GetTenants() {
 		weights[tenant.Name] = tenant.Weight
-		quotas[tenant.Name] = quota.Quota{MaxCallsPerSecond: tenant.MaxCallsPerSecond, MaxOutstandingCalls: tenant.MaxOutstandingCalls}
+		quotas[tenant.Name] = quota.Quota{
+			MaxCallsPerSecond: tenant.MaxCallsPerSecond, MaxOutstandingCalls: tenant.MaxOutstandingCalls,
+			MaxFleetCallsPerSecond: tenant.MaxFleetCallsPerSecond,
+		}
 	}
 	g.limiter.SetTenants(quotas)
+	select {
+	case g.tenantsChanged <- struct{}{}:
+	default:
+	}
 	parsed.tenantWeights = weights
 	g.admission.SetTenantWeights(weights)
 	// No request would ask for the invalidations of the rows that are no longer declared.

@@ -117,6 +117,9 @@ type Request struct {
 	Tenant       *Tenant
 	Calls, Bytes int
 	IsInProgress bool
+	ActionID     uint64
+	// IsResumed means that another tenant has started the action.
+	IsResumed bool
 	// IsCharged means that the caller already holds a charge for Bytes.
 	IsCharged bool
 }

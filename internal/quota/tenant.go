@@ -18,6 +18,8 @@ const hashedTenantCount = 4096
 // A Quota is a tenant's configured limits on one server. 0 means no limit.
 type Quota struct {
 	MaxCallsPerSecond, MaxOutstandingCalls uint32
+	// MaxFleetCallsPerSecond is shared with all other gateways.
+	MaxFleetCallsPerSecond uint32
 }
 
 // inProgressQuotaFactor multiplies each limit of a Quota for actions in progress, so that it refuses whole actions.
@@ -56,6 +58,7 @@ type Tenant struct {
 	// spentCalls is the level of a leaky bucket that drains at the tenant's rate.
 	spentCalls float64
 	drainedAt  time.Time
+	fleet      fleetThrottle
 }
 
 // GetTenant returns the accounts of name, which it does not retain.
@@ -77,7 +80,7 @@ func (l *Limiter) SetTenants(quotas map[string]Quota) {
 	for name, quota := range quotas {
 		tenant := previous[name]
 		if tenant == nil {
-			tenant = &Tenant{}
+			tenant = &Tenant{fleet: newFleetThrottle()}
 		}
 		if tenants[name] = tenant; quota == (Quota{}) {
 			tenant.quota.Store(nil)
@@ -100,7 +103,7 @@ func (t *Tenant) IsContended(now time.Time) bool {
 }
 
 // CheckQuota returns the refusal that the tenant's quota would give callCount more calls, or nil. It
-// counts nothing.
+// spends nothing, and the caller must not go on with a refused request.
 func (t *Tenant) CheckQuota(now time.Time, callCount int, isInProgress bool) *Refusal {
 	quota := t.quota.Load()
 	if quota == nil {
@@ -108,7 +111,11 @@ func (t *Tenant) CheckQuota(now time.Time, callCount int, isInProgress bool) *Re
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.checkQuotaLocked(now, quota, int(t.Calls.Used()), callCount, isInProgress)
+	refusal := t.checkQuotaLocked(now, quota, int(t.Calls.Used()), callCount, isInProgress)
+	if refusal == nil && quota.MaxFleetCallsPerSecond != 0 && !isInProgress {
+		return t.fleet.checkStart(now, quota)
+	}
+	return refusal
 }
 
 // spendQuota counts request toward the rate, or returns its refusal. t.Calls already includes it.
@@ -120,6 +127,9 @@ func (t *Tenant) spendQuota(now time.Time, request *Request) *Refusal {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	refusal := t.checkQuotaLocked(now, quota, int(t.Calls.Used())-request.Calls, request.Calls, request.IsInProgress)
+	if refusal == nil && quota.MaxFleetCallsPerSecond != 0 {
+		refusal = t.fleet.spendCalls(now, quota, request)
+	}
 	if refusal == nil && quota.MaxCallsPerSecond != 0 {
 		t.spentCalls += float64(request.Calls)
 	}
@@ -127,12 +137,16 @@ func (t *Tenant) spendQuota(now time.Time, request *Request) *Refusal {
 }
 
 func (t *Tenant) refundQuota(callCount int) {
-	if t.quota.Load() == nil {
+	quota := t.quota.Load()
+	if quota == nil {
 		return
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.spentCalls = max(t.spentCalls-float64(callCount), 0)
+	if quota.MaxFleetCallsPerSecond != 0 {
+		t.fleet.admittedCalls -= int64(callCount)
+	}
 }
 
 // checkQuotaLocked checks the usage before the request, so that a request larger than a limit still

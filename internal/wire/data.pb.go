@@ -82,7 +82,7 @@ const (
 	Method_METHOD_WAIT_FOR_CHANGE Method = 401
 	// METHOD_EXECUTE for the OPERATION_TYPE_READ_CHANGES of a continuous backup.
 	Method_METHOD_READ_CHANGE_LOG Method = 402
-	// UsageReport, UsageAnswer. From gateways to one storage node.
+	// FleetUsageReport, FleetThrottles. From gateways to one storage node.
 	Method_METHOD_EXCHANGE_USAGE Method = 480
 )
 

@@ -23,28 +23,28 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// UsageReport has the tenants with a fleet limit that a gateway has seen since its previous report.
-type UsageReport struct {
+// FleetUsageReport has the tenants with a fleet limit that a gateway has seen since its previous report.
+type FleetUsageReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenants       []*TenantUsage         `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	Tenants       []*FleetUsage          `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *UsageReport) Reset() {
-	*x = UsageReport{}
+func (x *FleetUsageReport) Reset() {
+	*x = FleetUsageReport{}
 	mi := &file_internal_wire_fleet_limit_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *UsageReport) String() string {
+func (x *FleetUsageReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*UsageReport) ProtoMessage() {}
+func (*FleetUsageReport) ProtoMessage() {}
 
-func (x *UsageReport) ProtoReflect() protoreflect.Message {
+func (x *FleetUsageReport) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_fleet_limit_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -56,19 +56,19 @@ func (x *UsageReport) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use UsageReport.ProtoReflect.Descriptor instead.
-func (*UsageReport) Descriptor() ([]byte, []int) {
+// Deprecated: Use FleetUsageReport.ProtoReflect.Descriptor instead.
+func (*FleetUsageReport) Descriptor() ([]byte, []int) {
 	return file_internal_wire_fleet_limit_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *UsageReport) GetTenants() []*TenantUsage {
+func (x *FleetUsageReport) GetTenants() []*FleetUsage {
 	if x != nil {
 		return x.Tenants
 	}
 	return nil
 }
 
-type TenantUsage struct {
+type FleetUsage struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Name              string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	MaxCallsPerSecond uint32                 `protobuf:"varint,2,opt,name=max_calls_per_second,json=maxCallsPerSecond,proto3" json:"max_calls_per_second,omitempty"`
@@ -79,26 +79,28 @@ type TenantUsage struct {
 	OfferedRunningCalls uint64 `protobuf:"varint,5,opt,name=offered_running_calls,json=offeredRunningCalls,proto3" json:"offered_running_calls,omitempty"`
 	// The calls of all admitted requests, less those that the gateway has refused after all.
 	AdmittedCalls int64 `protobuf:"zigzag64,6,opt,name=admitted_calls,json=admittedCalls,proto3" json:"admitted_calls,omitempty"`
+	// The part of admitted_calls that continues the actions of other tenants.
+	ResumedCalls uint64 `protobuf:"varint,8,opt,name=resumed_calls,json=resumedCalls,proto3" json:"resumed_calls,omitempty"`
 	// The gateway's current throttle, if any. A node that does not know the tenant continues from it.
-	Throttle      *TenantThrottle `protobuf:"bytes,7,opt,name=throttle,proto3" json:"throttle,omitempty"`
+	Throttle      *FleetThrottle `protobuf:"bytes,7,opt,name=throttle,proto3" json:"throttle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *TenantUsage) Reset() {
-	*x = TenantUsage{}
+func (x *FleetUsage) Reset() {
+	*x = FleetUsage{}
 	mi := &file_internal_wire_fleet_limit_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TenantUsage) String() string {
+func (x *FleetUsage) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TenantUsage) ProtoMessage() {}
+func (*FleetUsage) ProtoMessage() {}
 
-func (x *TenantUsage) ProtoReflect() protoreflect.Message {
+func (x *FleetUsage) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_fleet_limit_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -110,84 +112,91 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
-func (*TenantUsage) Descriptor() ([]byte, []int) {
+// Deprecated: Use FleetUsage.ProtoReflect.Descriptor instead.
+func (*FleetUsage) Descriptor() ([]byte, []int) {
 	return file_internal_wire_fleet_limit_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *TenantUsage) GetName() string {
+func (x *FleetUsage) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *TenantUsage) GetMaxCallsPerSecond() uint32 {
+func (x *FleetUsage) GetMaxCallsPerSecond() uint32 {
 	if x != nil {
 		return x.MaxCallsPerSecond
 	}
 	return 0
 }
 
-func (x *TenantUsage) GetOfferedStarts() uint64 {
+func (x *FleetUsage) GetOfferedStarts() uint64 {
 	if x != nil {
 		return x.OfferedStarts
 	}
 	return 0
 }
 
-func (x *TenantUsage) GetAdmittedStarts() uint64 {
+func (x *FleetUsage) GetAdmittedStarts() uint64 {
 	if x != nil {
 		return x.AdmittedStarts
 	}
 	return 0
 }
 
-func (x *TenantUsage) GetOfferedRunningCalls() uint64 {
+func (x *FleetUsage) GetOfferedRunningCalls() uint64 {
 	if x != nil {
 		return x.OfferedRunningCalls
 	}
 	return 0
 }
 
-func (x *TenantUsage) GetAdmittedCalls() int64 {
+func (x *FleetUsage) GetAdmittedCalls() int64 {
 	if x != nil {
 		return x.AdmittedCalls
 	}
 	return 0
 }
 
-func (x *TenantUsage) GetThrottle() *TenantThrottle {
+func (x *FleetUsage) GetResumedCalls() uint64 {
+	if x != nil {
+		return x.ResumedCalls
+	}
+	return 0
+}
+
+func (x *FleetUsage) GetThrottle() *FleetThrottle {
 	if x != nil {
 		return x.Throttle
 	}
 	return nil
 }
 
-// UsageAnswer has every tenant that is being throttled, also those that the gateway has not seen.
-type UsageAnswer struct {
+// FleetThrottles has every tenant that is being throttled, also those that the gateway has not seen.
+type FleetThrottles struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
-	Throttles []*TenantThrottle      `protobuf:"bytes,1,rep,name=throttles,proto3" json:"throttles,omitempty"`
+	Throttles []*FleetThrottle       `protobuf:"bytes,1,rep,name=throttles,proto3" json:"throttles,omitempty"`
 	// The time until the next report.
 	IntervalMs    uint32 `protobuf:"varint,2,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *UsageAnswer) Reset() {
-	*x = UsageAnswer{}
+func (x *FleetThrottles) Reset() {
+	*x = FleetThrottles{}
 	mi := &file_internal_wire_fleet_limit_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *UsageAnswer) String() string {
+func (x *FleetThrottles) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*UsageAnswer) ProtoMessage() {}
+func (*FleetThrottles) ProtoMessage() {}
 
-func (x *UsageAnswer) ProtoReflect() protoreflect.Message {
+func (x *FleetThrottles) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_fleet_limit_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -199,26 +208,26 @@ func (x *UsageAnswer) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use UsageAnswer.ProtoReflect.Descriptor instead.
-func (*UsageAnswer) Descriptor() ([]byte, []int) {
+// Deprecated: Use FleetThrottles.ProtoReflect.Descriptor instead.
+func (*FleetThrottles) Descriptor() ([]byte, []int) {
 	return file_internal_wire_fleet_limit_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *UsageAnswer) GetThrottles() []*TenantThrottle {
+func (x *FleetThrottles) GetThrottles() []*FleetThrottle {
 	if x != nil {
 		return x.Throttles
 	}
 	return nil
 }
 
-func (x *UsageAnswer) GetIntervalMs() uint32 {
+func (x *FleetThrottles) GetIntervalMs() uint32 {
 	if x != nil {
 		return x.IntervalMs
 	}
 	return 0
 }
 
-type TenantThrottle struct {
+type FleetThrottle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// The fractions to admit, of new actions and of those in progress.
@@ -233,20 +242,20 @@ type TenantThrottle struct {
 	sizeCache       protoimpl.SizeCache
 }
 
-func (x *TenantThrottle) Reset() {
-	*x = TenantThrottle{}
+func (x *FleetThrottle) Reset() {
+	*x = FleetThrottle{}
 	mi := &file_internal_wire_fleet_limit_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *TenantThrottle) String() string {
+func (x *FleetThrottle) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*TenantThrottle) ProtoMessage() {}
+func (*FleetThrottle) ProtoMessage() {}
 
-func (x *TenantThrottle) ProtoReflect() protoreflect.Message {
+func (x *FleetThrottle) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_fleet_limit_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -258,47 +267,47 @@ func (x *TenantThrottle) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use TenantThrottle.ProtoReflect.Descriptor instead.
-func (*TenantThrottle) Descriptor() ([]byte, []int) {
+// Deprecated: Use FleetThrottle.ProtoReflect.Descriptor instead.
+func (*FleetThrottle) Descriptor() ([]byte, []int) {
 	return file_internal_wire_fleet_limit_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *TenantThrottle) GetName() string {
+func (x *FleetThrottle) GetName() string {
 	if x != nil {
 		return x.Name
 	}
 	return ""
 }
 
-func (x *TenantThrottle) GetStartFraction() float32 {
+func (x *FleetThrottle) GetStartFraction() float32 {
 	if x != nil {
 		return x.StartFraction
 	}
 	return 0
 }
 
-func (x *TenantThrottle) GetRunningFraction() float32 {
+func (x *FleetThrottle) GetRunningFraction() float32 {
 	if x != nil {
 		return x.RunningFraction
 	}
 	return 0
 }
 
-func (x *TenantThrottle) GetBlockedMs() uint32 {
+func (x *FleetThrottle) GetBlockedMs() uint32 {
 	if x != nil {
 		return x.BlockedMs
 	}
 	return 0
 }
 
-func (x *TenantThrottle) GetStartsPerSecond() float32 {
+func (x *FleetThrottle) GetStartsPerSecond() float32 {
 	if x != nil {
 		return x.StartsPerSecond
 	}
 	return 0
 }
 
-func (x *TenantThrottle) GetCallsPerAction() float32 {
+func (x *FleetThrottle) GetCallsPerAction() float32 {
 	if x != nil {
 		return x.CallsPerAction
 	}
@@ -309,22 +318,24 @@ var File_internal_wire_fleet_limit_proto protoreflect.FileDescriptor
 
 const file_internal_wire_fleet_limit_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/wire/fleet_limit.proto\x12\tkvgate.v1\"?\n" +
-	"\vUsageReport\x120\n" +
-	"\atenants\x18\x01 \x03(\v2\x16.kvgate.v1.TenantUsageR\atenants\"\xb4\x02\n" +
-	"\vTenantUsage\x12\x12\n" +
+	"\x1finternal/wire/fleet_limit.proto\x12\tkvgate.v1\"C\n" +
+	"\x10FleetUsageReport\x12/\n" +
+	"\atenants\x18\x01 \x03(\v2\x15.kvgate.v1.FleetUsageR\atenants\"\xd7\x02\n" +
+	"\n" +
+	"FleetUsage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x14max_calls_per_second\x18\x02 \x01(\rR\x11maxCallsPerSecond\x12%\n" +
 	"\x0eoffered_starts\x18\x03 \x01(\x04R\rofferedStarts\x12'\n" +
 	"\x0fadmitted_starts\x18\x04 \x01(\x04R\x0eadmittedStarts\x122\n" +
 	"\x15offered_running_calls\x18\x05 \x01(\x04R\x13offeredRunningCalls\x12%\n" +
-	"\x0eadmitted_calls\x18\x06 \x01(\x12R\radmittedCalls\x125\n" +
-	"\bthrottle\x18\a \x01(\v2\x19.kvgate.v1.TenantThrottleR\bthrottle\"g\n" +
-	"\vUsageAnswer\x127\n" +
-	"\tthrottles\x18\x01 \x03(\v2\x19.kvgate.v1.TenantThrottleR\tthrottles\x12\x1f\n" +
+	"\x0eadmitted_calls\x18\x06 \x01(\x12R\radmittedCalls\x12#\n" +
+	"\rresumed_calls\x18\b \x01(\x04R\fresumedCalls\x124\n" +
+	"\bthrottle\x18\a \x01(\v2\x18.kvgate.v1.FleetThrottleR\bthrottle\"i\n" +
+	"\x0eFleetThrottles\x126\n" +
+	"\tthrottles\x18\x01 \x03(\v2\x18.kvgate.v1.FleetThrottleR\tthrottles\x12\x1f\n" +
 	"\vinterval_ms\x18\x02 \x01(\rR\n" +
-	"intervalMs\"\xeb\x01\n" +
-	"\x0eTenantThrottle\x12\x12\n" +
+	"intervalMs\"\xea\x01\n" +
+	"\rFleetThrottle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0estart_fraction\x18\x02 \x01(\x02R\rstartFraction\x12)\n" +
 	"\x10running_fraction\x18\x03 \x01(\x02R\x0frunningFraction\x12\x1d\n" +
@@ -347,15 +358,15 @@ func file_internal_wire_fleet_limit_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_fleet_limit_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_wire_fleet_limit_proto_goTypes = []any{
-	(*UsageReport)(nil),    // 0: kvgate.v1.UsageReport
-	(*TenantUsage)(nil),    // 1: kvgate.v1.TenantUsage
-	(*UsageAnswer)(nil),    // 2: kvgate.v1.UsageAnswer
-	(*TenantThrottle)(nil), // 3: kvgate.v1.TenantThrottle
+	(*FleetUsageReport)(nil), // 0: kvgate.v1.FleetUsageReport
+	(*FleetUsage)(nil),       // 1: kvgate.v1.FleetUsage
+	(*FleetThrottles)(nil),   // 2: kvgate.v1.FleetThrottles
+	(*FleetThrottle)(nil),    // 3: kvgate.v1.FleetThrottle
 }
 var file_internal_wire_fleet_limit_proto_depIdxs = []int32{
-	1, // 0: kvgate.v1.UsageReport.tenants:type_name -> kvgate.v1.TenantUsage
-	3, // 1: kvgate.v1.TenantUsage.throttle:type_name -> kvgate.v1.TenantThrottle
-	3, // 2: kvgate.v1.UsageAnswer.throttles:type_name -> kvgate.v1.TenantThrottle
+	1, // 0: kvgate.v1.FleetUsageReport.tenants:type_name -> kvgate.v1.FleetUsage
+	3, // 1: kvgate.v1.FleetUsage.throttle:type_name -> kvgate.v1.FleetThrottle
+	3, // 2: kvgate.v1.FleetThrottles.throttles:type_name -> kvgate.v1.FleetThrottle
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name

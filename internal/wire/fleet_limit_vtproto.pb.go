@@ -22,13 +22,13 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *UsageReport) CloneVT() *UsageReport {
+func (m *FleetUsageReport) CloneVT() *FleetUsageReport {
 	if m == nil {
-		return (*UsageReport)(nil)
+		return (*FleetUsageReport)(nil)
 	}
-	r := new(UsageReport)
+	r := new(FleetUsageReport)
 	if rhs := m.Tenants; rhs != nil {
-		tmpContainer := make([]*TenantUsage, len(rhs))
+		tmpContainer := make([]*FleetUsage, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -41,21 +41,22 @@ func (m *UsageReport) CloneVT() *UsageReport {
 	return r
 }
 
-func (m *UsageReport) CloneMessageVT() proto.Message {
+func (m *FleetUsageReport) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *TenantUsage) CloneVT() *TenantUsage {
+func (m *FleetUsage) CloneVT() *FleetUsage {
 	if m == nil {
-		return (*TenantUsage)(nil)
+		return (*FleetUsage)(nil)
 	}
-	r := new(TenantUsage)
+	r := new(FleetUsage)
 	r.Name = m.Name
 	r.MaxCallsPerSecond = m.MaxCallsPerSecond
 	r.OfferedStarts = m.OfferedStarts
 	r.AdmittedStarts = m.AdmittedStarts
 	r.OfferedRunningCalls = m.OfferedRunningCalls
 	r.AdmittedCalls = m.AdmittedCalls
+	r.ResumedCalls = m.ResumedCalls
 	r.Throttle = m.Throttle.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -64,18 +65,18 @@ func (m *TenantUsage) CloneVT() *TenantUsage {
 	return r
 }
 
-func (m *TenantUsage) CloneMessageVT() proto.Message {
+func (m *FleetUsage) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *UsageAnswer) CloneVT() *UsageAnswer {
+func (m *FleetThrottles) CloneVT() *FleetThrottles {
 	if m == nil {
-		return (*UsageAnswer)(nil)
+		return (*FleetThrottles)(nil)
 	}
-	r := new(UsageAnswer)
+	r := new(FleetThrottles)
 	r.IntervalMs = m.IntervalMs
 	if rhs := m.Throttles; rhs != nil {
-		tmpContainer := make([]*TenantThrottle, len(rhs))
+		tmpContainer := make([]*FleetThrottle, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -88,15 +89,15 @@ func (m *UsageAnswer) CloneVT() *UsageAnswer {
 	return r
 }
 
-func (m *UsageAnswer) CloneMessageVT() proto.Message {
+func (m *FleetThrottles) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *TenantThrottle) CloneVT() *TenantThrottle {
+func (m *FleetThrottle) CloneVT() *FleetThrottle {
 	if m == nil {
-		return (*TenantThrottle)(nil)
+		return (*FleetThrottle)(nil)
 	}
-	r := new(TenantThrottle)
+	r := new(FleetThrottle)
 	r.Name = m.Name
 	r.StartFraction = m.StartFraction
 	r.RunningFraction = m.RunningFraction
@@ -110,11 +111,11 @@ func (m *TenantThrottle) CloneVT() *TenantThrottle {
 	return r
 }
 
-func (m *TenantThrottle) CloneMessageVT() proto.Message {
+func (m *FleetThrottle) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (this *UsageReport) EqualVT(that *UsageReport) bool {
+func (this *FleetUsageReport) EqualVT(that *FleetUsageReport) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -127,10 +128,10 @@ func (this *UsageReport) EqualVT(that *UsageReport) bool {
 		vy := that.Tenants[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &TenantUsage{}
+				p = &FleetUsage{}
 			}
 			if q == nil {
-				q = &TenantUsage{}
+				q = &FleetUsage{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -140,14 +141,14 @@ func (this *UsageReport) EqualVT(that *UsageReport) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *UsageReport) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*UsageReport)
+func (this *FleetUsageReport) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*FleetUsageReport)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *TenantUsage) EqualVT(that *TenantUsage) bool {
+func (this *FleetUsage) EqualVT(that *FleetUsage) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -174,17 +175,20 @@ func (this *TenantUsage) EqualVT(that *TenantUsage) bool {
 	if !this.Throttle.EqualVT(that.Throttle) {
 		return false
 	}
+	if this.ResumedCalls != that.ResumedCalls {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *TenantUsage) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*TenantUsage)
+func (this *FleetUsage) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*FleetUsage)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *UsageAnswer) EqualVT(that *UsageAnswer) bool {
+func (this *FleetThrottles) EqualVT(that *FleetThrottles) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -197,10 +201,10 @@ func (this *UsageAnswer) EqualVT(that *UsageAnswer) bool {
 		vy := that.Throttles[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &TenantThrottle{}
+				p = &FleetThrottle{}
 			}
 			if q == nil {
-				q = &TenantThrottle{}
+				q = &FleetThrottle{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -213,14 +217,14 @@ func (this *UsageAnswer) EqualVT(that *UsageAnswer) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *UsageAnswer) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*UsageAnswer)
+func (this *FleetThrottles) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*FleetThrottles)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *TenantThrottle) EqualVT(that *TenantThrottle) bool {
+func (this *FleetThrottle) EqualVT(that *FleetThrottle) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -247,14 +251,14 @@ func (this *TenantThrottle) EqualVT(that *TenantThrottle) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *TenantThrottle) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*TenantThrottle)
+func (this *FleetThrottle) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*FleetThrottle)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (m *UsageReport) MarshalVT() (dAtA []byte, err error) {
+func (m *FleetUsageReport) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -267,12 +271,12 @@ func (m *UsageReport) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *UsageReport) MarshalToVT(dAtA []byte) (int, error) {
+func (m *FleetUsageReport) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *UsageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *FleetUsageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -299,7 +303,7 @@ func (m *UsageReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *TenantUsage) MarshalVT() (dAtA []byte, err error) {
+func (m *FleetUsage) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -312,12 +316,12 @@ func (m *TenantUsage) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *TenantUsage) MarshalToVT(dAtA []byte) (int, error) {
+func (m *FleetUsage) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *TenantUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *FleetUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -328,6 +332,11 @@ func (m *TenantUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResumedCalls != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumedCalls))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Throttle != nil {
 		size, err := m.Throttle.MarshalToSizedBufferVT(dAtA[:i])
@@ -374,7 +383,7 @@ func (m *TenantUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *UsageAnswer) MarshalVT() (dAtA []byte, err error) {
+func (m *FleetThrottles) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -387,12 +396,12 @@ func (m *UsageAnswer) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *UsageAnswer) MarshalToVT(dAtA []byte) (int, error) {
+func (m *FleetThrottles) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *UsageAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *FleetThrottles) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -424,7 +433,7 @@ func (m *UsageAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *TenantThrottle) MarshalVT() (dAtA []byte, err error) {
+func (m *FleetThrottle) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -437,12 +446,12 @@ func (m *TenantThrottle) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *TenantThrottle) MarshalToVT(dAtA []byte) (int, error) {
+func (m *FleetThrottle) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *TenantThrottle) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *FleetThrottle) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -493,7 +502,7 @@ func (m *TenantThrottle) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *UsageReport) SizeVT() (n int) {
+func (m *FleetUsageReport) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -509,7 +518,7 @@ func (m *UsageReport) SizeVT() (n int) {
 	return n
 }
 
-func (m *TenantUsage) SizeVT() (n int) {
+func (m *FleetUsage) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -538,11 +547,14 @@ func (m *TenantUsage) SizeVT() (n int) {
 		l = m.Throttle.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ResumedCalls != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumedCalls))
+	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *UsageAnswer) SizeVT() (n int) {
+func (m *FleetThrottles) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -561,7 +573,7 @@ func (m *UsageAnswer) SizeVT() (n int) {
 	return n
 }
 
-func (m *TenantThrottle) SizeVT() (n int) {
+func (m *FleetThrottle) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -590,7 +602,7 @@ func (m *TenantThrottle) SizeVT() (n int) {
 	return n
 }
 
-func (m *UsageReport) UnmarshalVT(dAtA []byte) error {
+func (m *FleetUsageReport) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -613,10 +625,10 @@ func (m *UsageReport) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: UsageReport: wiretype end group for non-group")
+			return fmt.Errorf("proto: FleetUsageReport: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: UsageReport: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: FleetUsageReport: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -648,7 +660,7 @@ func (m *UsageReport) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tenants = append(m.Tenants, &TenantUsage{})
+			m.Tenants = append(m.Tenants, &FleetUsage{})
 			if err := m.Tenants[len(m.Tenants)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -675,7 +687,7 @@ func (m *UsageReport) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *TenantUsage) UnmarshalVT(dAtA []byte) error {
+func (m *FleetUsage) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -698,10 +710,10 @@ func (m *TenantUsage) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: TenantUsage: wiretype end group for non-group")
+			return fmt.Errorf("proto: FleetUsage: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: TenantUsage: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: FleetUsage: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -863,12 +875,31 @@ func (m *TenantUsage) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Throttle == nil {
-				m.Throttle = &TenantThrottle{}
+				m.Throttle = &FleetThrottle{}
 			}
 			if err := m.Throttle.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumedCalls", wireType)
+			}
+			m.ResumedCalls = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumedCalls |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -891,7 +922,7 @@ func (m *TenantUsage) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *UsageAnswer) UnmarshalVT(dAtA []byte) error {
+func (m *FleetThrottles) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -914,10 +945,10 @@ func (m *UsageAnswer) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: UsageAnswer: wiretype end group for non-group")
+			return fmt.Errorf("proto: FleetThrottles: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: UsageAnswer: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: FleetThrottles: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -949,7 +980,7 @@ func (m *UsageAnswer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Throttles = append(m.Throttles, &TenantThrottle{})
+			m.Throttles = append(m.Throttles, &FleetThrottle{})
 			if err := m.Throttles[len(m.Throttles)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -995,7 +1026,7 @@ func (m *UsageAnswer) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *TenantThrottle) UnmarshalVT(dAtA []byte) error {
+func (m *FleetThrottle) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1018,10 +1049,10 @@ func (m *TenantThrottle) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: TenantThrottle: wiretype end group for non-group")
+			return fmt.Errorf("proto: FleetThrottle: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: TenantThrottle: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: FleetThrottle: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1141,7 +1172,7 @@ func (m *TenantThrottle) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *UsageReport) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *FleetUsageReport) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1164,10 +1195,10 @@ func (m *UsageReport) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: UsageReport: wiretype end group for non-group")
+			return fmt.Errorf("proto: FleetUsageReport: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: UsageReport: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: FleetUsageReport: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1199,7 +1230,7 @@ func (m *UsageReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Tenants = append(m.Tenants, &TenantUsage{})
+			m.Tenants = append(m.Tenants, &FleetUsage{})
 			if err := m.Tenants[len(m.Tenants)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1226,7 +1257,7 @@ func (m *UsageReport) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *TenantUsage) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *FleetUsage) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1249,10 +1280,10 @@ func (m *TenantUsage) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: TenantUsage: wiretype end group for non-group")
+			return fmt.Errorf("proto: FleetUsage: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: TenantUsage: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: FleetUsage: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1418,12 +1449,31 @@ func (m *TenantUsage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Throttle == nil {
-				m.Throttle = &TenantThrottle{}
+				m.Throttle = &FleetThrottle{}
 			}
 			if err := m.Throttle.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumedCalls", wireType)
+			}
+			m.ResumedCalls = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumedCalls |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1446,7 +1496,7 @@ func (m *TenantUsage) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *UsageAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *FleetThrottles) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1469,10 +1519,10 @@ func (m *UsageAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: UsageAnswer: wiretype end group for non-group")
+			return fmt.Errorf("proto: FleetThrottles: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: UsageAnswer: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: FleetThrottles: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1504,7 +1554,7 @@ func (m *UsageAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Throttles = append(m.Throttles, &TenantThrottle{})
+			m.Throttles = append(m.Throttles, &FleetThrottle{})
 			if err := m.Throttles[len(m.Throttles)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1550,7 +1600,7 @@ func (m *UsageAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *TenantThrottle) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *FleetThrottle) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1573,10 +1623,10 @@ func (m *TenantThrottle) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: TenantThrottle: wiretype end group for non-group")
+			return fmt.Errorf("proto: FleetThrottle: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: TenantThrottle: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: FleetThrottle: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -179,7 +179,7 @@ func checkBinaryPorts(t *testing.T, c *secureCluster, callers map[string]credent
 		c.gateway.Address: {"token": data, "other token": data, "admin": data + observe + "WATCH_CLUSTER_STATE PUSH_CLUSTER_STATE", "monitor": observe + "PROBE"},
 		c.storage.Address: {
 			"storage": control + "EXECUTE CLUSTER_STATUS JOIN HEARTBEAT PEER_BATCH CONFIRM_TERMS SNAPSHOT PUSH_CLUSTER_DELTA RELAY CACHE_LOG",
-			"gateway": "EXECUTE CLUSTER_STATUS WATCH_GATEWAYS WATCH_CLUSTER_STATE WATCH_LEADERSHIP PROBE_STORAGE WAIT_FOR_CHANGE",
+			"gateway": "EXECUTE CLUSTER_STATUS WATCH_GATEWAYS WATCH_CLUSTER_STATE WATCH_LEADERSHIP PROBE_STORAGE WAIT_FOR_CHANGE EXCHANGE_USAGE",
 			"admin":   control + observe + "BOOTSTRAP CLUSTER_ADMIN OPEN_RANGE READ_RANGE RESTORE READ_CHANGE_LOG",
 			"monitor": observe,
 		},

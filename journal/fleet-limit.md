@@ -1,0 +1,54 @@
+# A tenant's limit for the whole fleet
+
+[docs/configuration.md](../docs/configuration.md#a-limit-for-the-whole-fleet) describes the feature.
+
+## Problem
+
+`max_calls_per_second` is per gateway, so a tenant's limit doubled whenever an autoscaler doubled the gateways. Dividing it by their number does not work at the target size: 3,000 calls/s over 600
+gateways is one action per gateway and minute, and each client uses only a few gateways.
+
+## What a gateway gets
+
+These options were reasoned about, and only the last was built.
+
+| Option | Outcome |
+| --- | --- |
+| A share of the rate, by recent demand | Rejected. A gateway's past demand says nothing about an action that it sees once a minute, and the later requests of an action reach other gateways |
+| Leased tokens | Rejected. With fewer actions in the bucket than gateways, most gateways hold none, and must refuse or ask on the request path |
+| Gossip | Rejected. It takes several rounds among 600 gateways, which have no connections to each other |
+| One bucket, and a fraction of new actions for all gateways | Chosen. It needs no share, so uneven load and new gateways need no handling, and the bucket makes the average exact |
+
+The bucket is on the leader of the first shard, because all gateways learn of its replacement at once, and a slow node loses that leadership. It is only in memory. Each report repeats the
+gateway's last throttle, so a new leader continues from it. A gateway admits every nth action from a random start instead of drawing for each, because HTTP checks a request twice. Ranking by action ID
+would count each retry of a refused action as demand that can never be admitted.
+
+## The control loop
+
+The fraction is the allowed calls over the offered starts times the mean size of an action. A model runs real limiters on 4, 60 and 600 gateways in virtual time. The figures are admitted calls over the limit.
+
+| Version | Actions of 6 s | Actions that shrink 75 times |
+| --- | --- | --- |
+| Size averaged over 5 s; a debt of one bucket stops all new actions | 0.85 to 0.96, oscillating | 0.97 |
+| Size averaged over 20 s | 0.95 to 0.97 | 0.68 |
+| 20 s, and 1 s while the tenant makes under half of its calls | 0.92 to 0.96, but 0.74 to 0.93 with neighboring constants | 0.97 to 0.98 |
+| The same, and debt is repaid with a time constant of 10 s | 1.06, and 0.99 to 1.01 after a minute | 0.92 to 0.95 |
+
+My first guess was that the estimate of the size caused the oscillation, and tuning it gave erratic results. Stopping all starts was the larger cause: calls went on without starts,
+which inflated the estimate. Actions of 15 s still swing between 0.1 and 2.0 in periods of 20 s, with a mean of 0.99 over 3 minutes. Repaying over 10 buckets instead of 10 s gave only 0.88 at half an action per second.
+
+With actions of 30 ms, every case is between 0.94 and 1.05 and breaks no action: 1.2 to 20 times the limit, half of the load on one gateway, gateways that come and go, a failover every 9 s, short bursts,
+and limits of 100, 10 and 0.5 actions per second. The last has only 90 actions in a run. With five other seeds, one run of 80 actions gave 0.89. At three quarters of the limit, at most 0.7% of the actions are refused.
+
+## Measurements
+
+On real processes that shared 4 cores, with SDK actions of 301 calls in four requests. A cell has the calls per second in each 10 s from the start of the load, so the first includes the burst. No action broke.
+
+| Limit; offered actions/s | 4 gateways | 24 gateways |
+| --- | --- | --- |
+| 30,000; 300 | 33,862, 29,859, 29,979 | 33,782, 29,698, 29,889 |
+| The same, four fifths through one gateway | 34,434, 29,227, 30,220 | 35,387, 30,892, 29,317 |
+| The same, while half of the gateways stop | | 33,712, 29,748, 30,089 |
+| 900; 15 | 1,444, 722, 872, 903, 903, 872 | 1,354, 782, 1,023, 752, 903, 993 |
+| 30,000; 80 | None of 1,612 refused | None of 1,523 refused |
+
+With a limit of 5,000 on 4 gateways, HTTP batches got 4,981 to 5,025 after the first 8 s. Redis pipelines through a sidecar got 4,853 to 5,338. They named no actions, and about a tenth of those broke.
