@@ -169,7 +169,8 @@ func (b *fleetBucket) advanceTime(seconds float64) {
 	b.runningCallRate = b.runningCallRate*decay + b.reported.offeredRunningCalls/seconds*(1-decay)
 
 	// Without the charge in advance, actions that last seconds would make the fraction oscillate.
-	prepaid := max(b.prepaid*computeDecay(seconds, refundSeconds)+b.reported.admittedStarts*b.estimateActionCalls()-b.reported.admittedCalls, 0)
+	prepaid := b.prepaid*computeDecay(seconds, refundSeconds) + b.reported.admittedStarts*b.estimateActionCalls()
+	prepaid = max(prepaid-b.reported.admittedCalls, 0)
 	charge := b.reported.admittedCalls + prepaid - b.prepaid
 	size, blockingDebt := b.limit*horizon, b.limit*b.computeRepaymentSeconds()
 	b.prepaid = prepaid

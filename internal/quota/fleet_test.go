@@ -202,7 +202,7 @@ func TestFleetLimitHoldsWithinATenth(t *testing.T) {
 		},
 	} {
 		for _, gatewayCount := range []int{4, 60, 600} {
-			if testing.Short() && gatewayCount > 60 {
+			if testing.Short() && gatewayCount > 4 {
 				continue
 			}
 			t.Run(fmt.Sprint(name, " on ", gatewayCount), func(t *testing.T) {
@@ -225,6 +225,9 @@ func TestFleetLimitHoldsWithinATenth(t *testing.T) {
 func TestFleetLimitRefusesLittleBelowItself(t *testing.T) {
 	for _, limit := range []int{301, 3010, 301_000} {
 		for _, gatewayCount := range []int{4, 100} {
+			if testing.Short() && gatewayCount > 4 {
+				continue
+			}
 			// The load is above the limit at first. The measurement covers at least 400 actions.
 			m, _ := runFleet(fleetCase{
 				gatewayCount: gatewayCount, limit: limit, actionCalls: 301, isUneven: true, warmUp: 20 * time.Second,
