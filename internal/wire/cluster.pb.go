@@ -1318,8 +1318,10 @@ type Tenant struct {
 	// Each gateway enforces these limits by itself. 0 means no limit.
 	MaxCallsPerSecond   uint32 `protobuf:"varint,3,opt,name=max_calls_per_second,json=maxCallsPerSecond,proto3" json:"max_calls_per_second,omitempty"`
 	MaxOutstandingCalls uint32 `protobuf:"varint,4,opt,name=max_outstanding_calls,json=maxOutstandingCalls,proto3" json:"max_outstanding_calls,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// All gateways together enforce this one. 0 means no limit.
+	MaxFleetCallsPerSecond uint32 `protobuf:"varint,480,opt,name=max_fleet_calls_per_second,json=maxFleetCallsPerSecond,proto3" json:"max_fleet_calls_per_second,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Tenant) Reset() {
@@ -1376,6 +1378,13 @@ func (x *Tenant) GetMaxCallsPerSecond() uint32 {
 func (x *Tenant) GetMaxOutstandingCalls() uint32 {
 	if x != nil {
 		return x.MaxOutstandingCalls
+	}
+	return 0
+}
+
+func (x *Tenant) GetMaxFleetCallsPerSecond() uint32 {
+	if x != nil {
+		return x.MaxFleetCallsPerSecond
 	}
 	return 0
 }
@@ -4609,12 +4618,13 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0fcached_prefixes\x18\xac\x02 \x03(\tR\x0ecachedPrefixes\x12:\n" +
 	"\x19opaque_id_retention_hours\x18\xe8\x02 \x01(\rR\x16opaqueIdRetentionHours\x12-\n" +
 	"\x12rejects_opaque_ids\x18\xe9\x02 \x01(\bR\x10rejectsOpaqueIds\x12%\n" +
-	"\x0edefault_ttl_ms\x18\xf4\x03 \x01(\x04R\fdefaultTtlMs\"\x99\x01\n" +
+	"\x0edefault_ttl_ms\x18\xf4\x03 \x01(\x04R\fdefaultTtlMs\"\xd6\x01\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12/\n" +
 	"\x14max_calls_per_second\x18\x03 \x01(\rR\x11maxCallsPerSecond\x122\n" +
-	"\x15max_outstanding_calls\x18\x04 \x01(\rR\x13maxOutstandingCalls\"\xbc\x01\n" +
+	"\x15max_outstanding_calls\x18\x04 \x01(\rR\x13maxOutstandingCalls\x12;\n" +
+	"\x1amax_fleet_calls_per_second\x18\xe0\x03 \x01(\rR\x16maxFleetCallsPerSecond\"\xbc\x01\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x06R\x06nodeId\x12*\n" +

@@ -447,6 +447,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.Weight = m.Weight
 	r.MaxCallsPerSecond = m.MaxCallsPerSecond
 	r.MaxOutstandingCalls = m.MaxOutstandingCalls
+	r.MaxFleetCallsPerSecond = m.MaxFleetCallsPerSecond
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2202,6 +2203,9 @@ func (this *Tenant) EqualVT(that *Tenant) bool {
 		return false
 	}
 	if this.MaxOutstandingCalls != that.MaxOutstandingCalls {
+		return false
+	}
+	if this.MaxFleetCallsPerSecond != that.MaxFleetCallsPerSecond {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5138,6 +5142,13 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxFleetCallsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxFleetCallsPerSecond))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.MaxOutstandingCalls != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxOutstandingCalls))
@@ -8502,6 +8513,9 @@ func (m *Tenant) SizeVT() (n int) {
 	}
 	if m.MaxOutstandingCalls != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxOutstandingCalls))
+	}
+	if m.MaxFleetCallsPerSecond != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxFleetCallsPerSecond))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12295,6 +12309,25 @@ func (m *Tenant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxOutstandingCalls |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxFleetCallsPerSecond", wireType)
+			}
+			m.MaxFleetCallsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxFleetCallsPerSecond |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21563,6 +21596,25 @@ func (m *Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxOutstandingCalls |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxFleetCallsPerSecond", wireType)
+			}
+			m.MaxFleetCallsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxFleetCallsPerSecond |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
