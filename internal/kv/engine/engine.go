@@ -36,6 +36,7 @@ type Controls interface {
 	AdvancePacing(now time.Duration) (debtRatio float64)
 	GetBackgroundQueue() *background.Queue
 	HasBacklog() bool
+	IsCompactionSaturated() bool
 	ExceedsCache() bool
 	TakeExpiredSurplus() bool
 	IsFlushBlocked() bool

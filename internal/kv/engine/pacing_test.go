@@ -127,3 +127,16 @@ func TestPacedJobYieldsOncePerGCPhase(t *testing.T) {
 		checkWait("later collection", 2, gcYieldTime)
 	})
 }
+
+func TestCompactionsAreSaturatedOnlyWhileWritesContinue(t *testing.T) {
+	test := newOverloadCase()
+	for _, expected := range []bool{true, false} {
+		test.configure = func(p *pacer) {
+			if actual := p.isSaturated.Load(); actual != expected {
+				t.Errorf("write_rates=%v: is_saturated=%t, expected %t", test.writeRates, actual, expected)
+			}
+		}
+		test.measureJobDuration(t)
+		test.writeRates = append(test.writeRates, pacedMemTableBytes/4)
+	}
+}

@@ -175,7 +175,7 @@ func (m *latencyMonitor) closeWindow(isUndisturbed bool) (hasForeground, isEleva
 func (t *Transfers) ObserveRequest(duration time.Duration) { t.latency.observeRequest(duration) }
 
 // SampleLatency runs once per tick, with the CPU time of the process divided by its CPU count. It reports whether snapshots
-// or restores seem to delay requests, or the compactions that requests need.
+// or restores seem to delay requests, or compactions that limit the write rate.
 func (t *Transfers) SampleLatency(now, cpuTime time.Duration) (isDelayed bool) {
 	monitor := &t.latency
 	if t.restores.hasLoaded.Swap(false) || t.isTransferring() {
@@ -195,5 +195,5 @@ func (t *Transfers) SampleLatency(now, cpuTime time.Duration) (isDelayed bool) {
 	t.pacer.observeIdleCPUs((1-utilization)*float64(t.config.CPUCount), hasForeground)
 	t.pacer.updateRate(time.Now(), isTransferring, hasForeground)
 	t.restores.hasForeground.Store(hasForeground)
-	return isTransferring && hasForeground && (isElevated || t.config.Store.HasBacklog())
+	return isTransferring && hasForeground && (isElevated || t.config.Store.IsCompactionSaturated())
 }
