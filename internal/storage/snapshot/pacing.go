@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,9 @@ const (
 	firstChunkBytes, minLinkChunkBytes = 16 << 10, 4 << 10
 	// transferMemory bridges the gaps between the snapshots of one repair.
 	transferMemory = 3 * time.Second
+	// A latency that lasts for settledWindowCount windows, while snapshots cost little, is the baseline at once.
+	// The requests of a rebuilt node take many times as long once it leads shards.
+	settledWindowCount = 4
 	// maxLatencyRatio leaves a margin to the target of 1.5, because the tail grows faster than the mean.
 	maxLatencyRatio = 1.25
 )
@@ -147,6 +151,8 @@ type latencyMonitor struct {
 	windowCPUTime time.Duration
 	// baseline is 0 before the first window with enough requests.
 	baseline float64
+	// undisturbedMeans has the means of the latest windows, with 0 for one that snapshots may have delayed.
+	undisturbedMeans [settledWindowCount]float64
 }
 
 func (m *latencyMonitor) observeRequest(duration time.Duration) {
@@ -162,12 +168,17 @@ func (m *latencyMonitor) closeWindow(isUndisturbed bool) (hasForeground, isEleva
 		return false, false
 	}
 	mean := float64(total) / float64(count)
+	copy(m.undisturbedMeans[1:], m.undisturbedMeans[:])
+	if m.undisturbedMeans[0] = 0; isUndisturbed {
+		m.undisturbedMeans[0] = mean
+	}
 	if m.baseline == 0 {
 		m.baseline = mean
-	} else if isUndisturbed {
+	} else if isUndisturbed || maxLatencyRatio*mean < m.baseline {
 		// The bound keeps one stall, such as the failover before a repair, out of the baseline.
 		m.baseline += (min(mean, 2*m.baseline) - m.baseline) * float64(latencyWindow) / float64(latencyBaselineTime)
 	}
+	m.baseline = max(m.baseline, slices.Min(m.undisturbedMeans[:]))
 	return true, mean > maxLatencyRatio*m.baseline
 }
 

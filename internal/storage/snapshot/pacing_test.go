@@ -66,27 +66,28 @@ func TestSnapshotRateStaysWithinItsConfiguredMaximum(t *testing.T) {
 	}
 }
 
+// observeWindows returns whether the last window was elevated.
+func observeWindows(monitor *latencyMonitor, windowCount int, latency time.Duration, isUndisturbed bool) (isElevated bool) {
+	for range windowCount {
+		for range minLatencySampleCount {
+			monitor.observeRequest(latency)
+		}
+		_, isElevated = monitor.closeWindow(isUndisturbed)
+	}
+	return isElevated
+}
+
 func TestLatencyBaselineIgnoresWhatSnapshotsAdd(t *testing.T) {
 	var monitor latencyMonitor
-	// runWindows returns whether the last window was elevated.
-	runWindows := func(windowCount int, latency time.Duration, isUndisturbed bool) (isElevated bool) {
-		for range windowCount {
-			for range minLatencySampleCount {
-				monitor.observeRequest(latency)
-			}
-			_, isElevated = monitor.closeWindow(isUndisturbed)
-		}
-		return isElevated
-	}
-	runWindows(10, 10*time.Millisecond, true)
-	runWindows(1, time.Second, true)
-	if runWindows(100, 12*time.Millisecond, false) {
+	observeWindows(&monitor, 10, 10*time.Millisecond, true)
+	observeWindows(&monitor, 1, time.Second, true)
+	if observeWindows(&monitor, 100, 12*time.Millisecond, false) {
 		t.Error("12 ms is elevated above a baseline of 10 ms")
 	}
-	if !runWindows(100, 15*time.Millisecond, false) {
+	if !observeWindows(&monitor, 100, 15*time.Millisecond, false) {
 		t.Error("the baseline has followed a stall, or the latency that snapshots add")
 	}
-	if runWindows(100, 30*time.Millisecond, true) {
+	if observeWindows(&monitor, 100, 30*time.Millisecond, true) {
 		t.Error("the baseline has not followed a latency that snapshots do not cause")
 	}
 	monitor.observeRequest(time.Second)
@@ -119,5 +120,21 @@ func TestSnapshotRateFollowsTheIdleCPUs(t *testing.T) {
 	requireRate(1, 4, maxYieldBytesPerSecond, maxYieldBytesPerSecond)
 	if pacer.observeIdleCPUs(0, false); pacer.incomingLimiter.Limit() != rate.Inf {
 		t.Errorf("incoming rate=%v without foreground traffic, expected no limit", pacer.incomingLimiter.Limit())
+	}
+}
+
+// A rebuilt node first only validates reads, and then leads shards. Its requests take eight times as long at any snapshot rate.
+func TestLatencyBaselineFollowsAChangeOfTheRequests(t *testing.T) {
+	var monitor latencyMonitor
+	observeWindows(&monitor, 10, time.Millisecond, true)
+	if !observeWindows(&monitor, 10, 8*time.Millisecond, false) {
+		t.Fatal("8 ms is not elevated above a baseline of 1 ms")
+	}
+	if observeWindows(&monitor, 4, 8*time.Millisecond, true) {
+		t.Error("8 ms is still elevated after 2 s at the minimum rate")
+	}
+	observeWindows(&monitor, 100, time.Millisecond, false)
+	if !observeWindows(&monitor, 1, 2*time.Millisecond, false) {
+		t.Error("the baseline has not followed the latency back to 1 ms during a transfer")
 	}
 }
