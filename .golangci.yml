@@ -54,7 +54,7 @@ linters:
             - pkg: github.com/kiwave/kvgate
               desc: the cache and the engine know neither each other nor the protocol
         client:
-          files: ["**/client/**", "!$test"]
+          files: ["**/client/*.go", "!$test"]
           list-mode: strict
           allow:
             - $gostd
@@ -108,6 +108,7 @@ linters:
           allow:
             - github.com/kiwave/kvgate/internal/backup
             - github.com/kiwave/kvgate/internal/adminclient
+            - github.com/kiwave/kvgate/internal/contexttime
             - github.com/kiwave/kvgate/internal/redis/rediscmd
             - github.com/kiwave/kvgate/internal/topology
             - github.com/kiwave/kvgate/internal/transport
