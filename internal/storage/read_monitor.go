@@ -35,6 +35,9 @@ func (m *readMonitor) startRead() *atomic.Int64 {
 	return readCount
 }
 
+// countReads returns the number of reads in progress. Those that the page cache answers are too short to count often.
+func (m *readMonitor) countReads() int64 { return m.readCounts[0].Load() + m.readCounts[1].Load() }
+
 // runReadProbes reads from the tables while a peer's disk is slow. A node judges its reads by those of its peers, and
 // a follower may otherwise make none.
 func (n *Node) runReadProbes() {

@@ -6,8 +6,12 @@ import (
 	"github.com/kiwave/kvgate/internal/admission"
 )
 
-// maxInlineOperations bounds the time that one request takes from an event loop, at about 300 µs.
-const maxInlineOperations = 256
+const (
+	// maxInlineOperations bounds the time that one request takes from an event loop, at about 300 µs.
+	maxInlineOperations = 256
+	// maxSparesPerWorker bounds the spare workers, and with them the reads that a slow disk accumulates.
+	maxSparesPerWorker = 3
+)
 
 // dispatch starts the request on the goroutine that received it, which saves a wake-up if the caches answer
 // its reads. It never overtakes the queue, so that admission sees the workers' delay in every request.
@@ -23,6 +27,7 @@ func (e *execution) enqueue() {
 	e.isOnWorker = true
 	select {
 	case e.node.requests <- e:
+		e.node.addSpareWorker()
 	default:
 		e.refuse(overloadRetryAfter, "the request queue is full")
 	}
@@ -48,23 +53,55 @@ func (e *execution) runOnWorker(work func()) {
 	e.diskWork = work
 	select {
 	case e.node.requests <- e:
+		e.node.addSpareWorker()
 	default:
 		// The queue was empty at the start, and the request cannot be refused now that its writes are queued.
 		e.node.scope.Spawn(work)
 	}
 }
 
+func (n *Node) runQueued(e *execution) {
+	if e.diskWork != nil {
+		e.diskWork()
+	} else {
+		e.start()
+	}
+	n.config.Loops.RunDeferredTasks()
+}
+
 func (n *Node) runRequestWorker() {
 	for {
 		select {
 		case e := <-n.requests:
-			if e.diskWork != nil {
-				e.diskWork()
-			} else {
-				e.start()
-			}
-			n.config.Loops.RunDeferredTasks()
+			n.runQueued(e)
 		case <-n.scope.Done():
+			return
+		}
+	}
+}
+
+// addSpareWorker takes the place of a worker that waits for the disk, if requests are queued. Those would otherwise wait for the
+// disk too, beside idle CPUs. A larger fixed pool would hide a lack of CPU from admission control (journal/cold-reads.md).
+func (n *Node) addSpareWorker() {
+	if len(n.requests) == 0 {
+		return
+	}
+	if count := n.spareWorkerCount.Load(); count < n.getMaxSpareWorkers() && n.spareWorkerCount.CompareAndSwap(count, count+1) {
+		n.scope.Spawn(n.runSpareWorker)
+	}
+}
+
+func (n *Node) getMaxSpareWorkers() int64 {
+	return min(n.health.reads.countReads(), int64(maxSparesPerWorker*n.config.WorkerCount))
+}
+
+func (n *Node) runSpareWorker() {
+	defer n.spareWorkerCount.Add(-1)
+	for n.spareWorkerCount.Load() <= n.getMaxSpareWorkers() && !n.scope.IsStopped() {
+		select {
+		case e := <-n.requests:
+			n.runQueued(e)
+		default:
 			return
 		}
 	}

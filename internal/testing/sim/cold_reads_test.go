@@ -1,0 +1,50 @@
+package sim_test
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/testing/sim"
+)
+
+// Twice as many gets as a node has request workers wait for the disk at any time.
+func TestColdGetsDelayNoRequestThatNeedsNoDisk(t *testing.T) {
+	const readLatency, readerCount, getsPerReader = 15 * time.Millisecond, 4, 40
+	runScenario(t, sim.Options{ShardCount: 1}, func(t *testing.T, s *scenario) {
+		s.putValues(readerCount*getsPerReader, 16<<10, 10*time.Millisecond)
+		time.Sleep(15 * time.Second)
+		for _, name := range s.StorageNames() {
+			s.DiskFaults(name).SetReadLatency(readLatency)
+			defer s.DiskFaults(name).SetReadLatency(0)
+		}
+		var slowestPut time.Duration
+		stop := s.startLoop(time.Millisecond, func() {
+			startedAt := time.Now()
+			if _, err := s.kv.Put(t.Context(), client.Key{Partition: "other"}, []byte("value")); err != nil {
+				t.Errorf("put: %v", err)
+			}
+			slowestPut = max(slowestPut, time.Since(startedAt))
+		})
+		var readers sync.WaitGroup
+		startedAt := time.Now()
+		for keys := range slices.Chunk(slices.Collect(maps.Keys(s.acknowledged)), getsPerReader) {
+			time.Sleep(readLatency / readerCount)
+			readers.Go(func() {
+				for _, key := range keys {
+					if _, err := s.kv.Get(t.Context(), key); err != nil {
+						t.Errorf("get of key=%v: %v", key, err)
+					}
+				}
+			})
+		}
+		readers.Wait()
+		elapsed := time.Since(startedAt)
+		if stop(); elapsed < getsPerReader*readLatency/2 || slowestPut >= readLatency/2 {
+			t.Errorf("slowest_put=%s, and the gets took %s, expected only the gets to wait for reads of %s", slowestPut, elapsed, readLatency)
+		}
+	}, disableController)
+}
