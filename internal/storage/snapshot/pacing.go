@@ -16,9 +16,9 @@ const (
 	maxYieldBytesPerSecond, yieldDivisor = 16 << 20, 8
 	// rateGrowth is the factor per latencyWindow after a repair's first congestion. It doubles the rate in 3 s.
 	rateGrowth = 1.125
-	// bytesPerIdleCPU bounds the outgoing rate beside foreground traffic, in bytes per second. That takes about a sixth
+	// bytesPerIdleCPU bounds the outgoing rate beside foreground traffic, in bytes per second. That takes about a third
 	// of the CPU. The mean latency shows a lack of CPU only after the tail has doubled (journal/repair-speed.md).
-	bytesPerIdleCPU = 56 << 20
+	bytesPerIdleCPU = 96 << 20
 	// incomingRateFactor lets a node receive from both other voters of its shards at their full rates.
 	incomingRateFactor = 2
 	// The rate stays within maxRateHeadroom times the recent throughput, or halving it would not slow the transfers.
@@ -151,6 +151,8 @@ type latencyMonitor struct {
 	windowCPUTime time.Duration
 	// baseline is 0 before the first window with enough requests.
 	baseline float64
+	// previousMean is that of the last window with enough requests.
+	previousMean float64
 	// undisturbedMeans has the means of the latest windows, with 0 for one that snapshots may have delayed.
 	undisturbedMeans [settledWindowCount]float64
 }
@@ -179,7 +181,10 @@ func (m *latencyMonitor) closeWindow(isUndisturbed bool) (hasForeground, isEleva
 		m.baseline += (min(mean, 2*m.baseline) - m.baseline) * float64(latencyWindow) / float64(latencyBaselineTime)
 	}
 	m.baseline = max(m.baseline, slices.Min(m.undisturbedMeans[:]))
-	return true, mean > maxLatencyRatio*m.baseline
+	// One slow window, as after a change of leader, would cost the transfers 4 s of their rate.
+	isElevated = min(mean, m.previousMean) > maxLatencyRatio*m.baseline
+	m.previousMean = mean
+	return true, isElevated
 }
 
 // ObserveRequest takes the duration of a foreground request.

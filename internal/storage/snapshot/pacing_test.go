@@ -84,6 +84,9 @@ func TestLatencyBaselineIgnoresWhatSnapshotsAdd(t *testing.T) {
 	if observeWindows(&monitor, 100, 12*time.Millisecond, false) {
 		t.Error("12 ms is elevated above a baseline of 10 ms")
 	}
+	if observeWindows(&monitor, 1, 20*time.Millisecond, false) {
+		t.Error("a single window of 20 ms is elevated")
+	}
 	if !observeWindows(&monitor, 100, 15*time.Millisecond, false) {
 		t.Error("the baseline has followed a stall, or the latency that snapshots add")
 	}
@@ -115,8 +118,8 @@ func TestSnapshotRateFollowsTheIdleCPUs(t *testing.T) {
 		}
 	}
 	pacer.updateRate(now, false, true)
-	requireRate(6, 1.6, 115e6, 130e6)
-	requireRate(1000, 1.6, 115e6, 130e6)
+	requireRate(7, 1.6, 185e6, 205e6)
+	requireRate(1000, 1.6, 185e6, 205e6)
 	requireRate(1, 4, maxYieldBytesPerSecond, maxYieldBytesPerSecond)
 	if pacer.observeIdleCPUs(0, false); pacer.incomingLimiter.Limit() != rate.Inf {
 		t.Errorf("incoming rate=%v without foreground traffic, expected no limit", pacer.incomingLimiter.Limit())
@@ -134,7 +137,7 @@ func TestLatencyBaselineFollowsAChangeOfTheRequests(t *testing.T) {
 		t.Error("8 ms is still elevated after 2 s at the minimum rate")
 	}
 	observeWindows(&monitor, 100, time.Millisecond, false)
-	if !observeWindows(&monitor, 1, 2*time.Millisecond, false) {
+	if !observeWindows(&monitor, 2, 2*time.Millisecond, false) {
 		t.Error("the baseline has not followed the latency back to 1 ms during a transfer")
 	}
 }
