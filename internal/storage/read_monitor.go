@@ -15,6 +15,8 @@ type readMonitor struct {
 	readCounts [2]atomic.Int64
 	// epochStartedAt belongs to the caller of sampleAge.
 	epochStartedAt time.Duration
+	// onRead runs at the start of each read, which countReads then includes. It may be nil.
+	onRead func()
 }
 
 // sampleAge returns a lower bound of the oldest read's age, which is 0 unless a read has lasted since an earlier call.
@@ -31,7 +33,9 @@ func (m *readMonitor) sampleAge(now time.Duration) time.Duration {
 // startRead returns the counter that the end of the read must decrement.
 func (m *readMonitor) startRead() *atomic.Int64 {
 	readCount := &m.readCounts[m.epoch.Load()]
-	readCount.Add(1)
+	if readCount.Add(1); m.onRead != nil {
+		m.onRead()
+	}
 	return readCount
 }
 

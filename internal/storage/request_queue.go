@@ -86,23 +86,22 @@ func (n *Node) addSpareWorker() {
 	if len(n.requests) == 0 {
 		return
 	}
-	if count := n.spareWorkerCount.Load(); count < n.getMaxSpareWorkers() && n.spareWorkerCount.CompareAndSwap(count, count+1) {
-		n.scope.Spawn(n.runSpareWorker)
-	}
-}
-
-func (n *Node) getMaxSpareWorkers() int64 {
-	return min(n.health.reads.countReads(), int64(maxSparesPerWorker*n.config.WorkerCount))
-}
-
-func (n *Node) runSpareWorker() {
-	defer n.spareWorkerCount.Add(-1)
-	for n.spareWorkerCount.Load() <= n.getMaxSpareWorkers() && !n.scope.IsStopped() {
-		select {
-		case e := <-n.requests:
-			n.runQueued(e)
-		default:
+	maxCount := min(n.health.reads.countReads(), int64(maxSparesPerWorker*n.config.WorkerCount))
+	for count := n.spareWorkerCount.Load(); count < maxCount; count = n.spareWorkerCount.Load() {
+		if n.spareWorkerCount.CompareAndSwap(count, count+1) {
+			n.scope.Spawn(n.runSpareWorker)
 			return
 		}
 	}
+}
+
+// runSpareWorker runs at most one request.
+func (n *Node) runSpareWorker() {
+	select {
+	case e := <-n.requests:
+		n.runQueued(e)
+	default:
+	}
+	n.spareWorkerCount.Add(-1)
+	n.addSpareWorker()
 }

@@ -8,26 +8,32 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 )
 
 // Twice as many gets as a node has request workers wait for the disk at any time.
-func TestColdGetsDelayNoRequestThatNeedsNoDisk(t *testing.T) {
-	const readLatency, readerCount, getsPerReader = 15 * time.Millisecond, 4, 40
-	runScenario(t, sim.Options{ShardCount: 1}, func(t *testing.T, s *scenario) {
-		s.putValues(readerCount*getsPerReader, 16<<10, 10*time.Millisecond)
+func TestColdGetsDoNotOccupyAllRequestWorkers(t *testing.T) {
+	const readLatency, readerCount, getsPerReader = 15 * time.Millisecond, 4, 20
+	// Admission control can take the slow gets for an overload, and its retry hints would delay the puts.
+	options := sim.Options{ConfigureGateway: func(_ string, config *node.GatewayConfig) { config.Admission.Disabled = true }}
+	runScenario(t, options, func(t *testing.T, s *scenario) {
+		s.putValues(readerCount*getsPerReader, 32<<10, 10*time.Millisecond)
 		time.Sleep(15 * time.Second)
 		for _, name := range s.StorageNames() {
 			s.DiskFaults(name).SetReadLatency(readLatency)
 			defer s.DiskFaults(name).SetReadLatency(0)
 		}
-		var slowestPut time.Duration
+		// A few puts still wait, because two workers that need the same block count as one read.
+		var waitingTime time.Duration
 		stop := s.startLoop(time.Millisecond, func() {
 			startedAt := time.Now()
 			if _, err := s.kv.Put(t.Context(), client.Key{Partition: "other"}, []byte("value")); err != nil {
 				t.Errorf("put: %v", err)
 			}
-			slowestPut = max(slowestPut, time.Since(startedAt))
+			if latency := time.Since(startedAt); latency >= readLatency/2 {
+				waitingTime += latency
+			}
 		})
 		var readers sync.WaitGroup
 		startedAt := time.Now()
@@ -43,8 +49,8 @@ func TestColdGetsDelayNoRequestThatNeedsNoDisk(t *testing.T) {
 		}
 		readers.Wait()
 		elapsed := time.Since(startedAt)
-		if stop(); elapsed < getsPerReader*readLatency/2 || slowestPut >= readLatency/2 {
-			t.Errorf("slowest_put=%s, and the gets took %s, expected only the gets to wait for reads of %s", slowestPut, elapsed, readLatency)
+		if stop(); elapsed < getsPerReader*readLatency/2 || waitingTime > elapsed/4 {
+			t.Errorf("puts waited for %s and the gets took %s, expected only the gets to wait for reads of %s", waitingTime, elapsed, readLatency)
 		}
-	}, disableController)
+	}, disableController, func(_ string, config *node.StorageConfig) { config.Admission.Disabled = true })
 }
