@@ -25,11 +25,19 @@ func (e *execution) dispatch() {
 
 func (e *execution) enqueue() {
 	e.isOnWorker = true
-	select {
-	case e.node.requests <- e:
-		e.node.addSpareWorker()
-	default:
+	if !e.node.addToQueue(e) {
 		e.refuse(overloadRetryAfter, "the request queue is full")
+	}
+}
+
+// addToQueue passes the ownership of e to a worker, unless the queue is full.
+func (n *Node) addToQueue(e *execution) (isAdded bool) {
+	select {
+	case n.requests <- e:
+		n.addSpareWorker()
+		return true
+	default:
+		return false
 	}
 }
 
@@ -51,10 +59,7 @@ func (e *execution) runOnWorker(work func()) {
 		return
 	}
 	e.diskWork = work
-	select {
-	case e.node.requests <- e:
-		e.node.addSpareWorker()
-	default:
+	if !e.node.addToQueue(e) {
 		// The queue was empty at the start, and the request cannot be refused now that its writes are queued.
 		e.node.scope.Spawn(work)
 	}
