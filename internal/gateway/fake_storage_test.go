@@ -186,7 +186,7 @@ func (c *fakeCluster) handleCall(nodeID uint64, call *transport.Call) {
 			return
 		}
 		call.Reply(c.executeLocked(nodeID, request))
-	case wire.Method_METHOD_REPORT_USAGE:
+	case wire.Method_METHOD_ARCHIVE_USAGE:
 		call.Reply(&wire.AdminResponse{})
 	case wire.Method_METHOD_PROBE_STORAGE:
 		call.Reply(&wire.StorageProbeResponse{})

@@ -172,6 +172,7 @@ func New(config Config) (*Gateway, error) {
 	g.startGoroutine(g.rerouteOnViewChange)
 	g.startGoroutine(g.runProber)
 	g.startGoroutine(g.runUsageReports)
+	g.startGoroutine(g.runUsageArchiving)
 	g.startGoroutine(func() { g.scheduler.Run(g.ctx) })
 	return g, nil
 }

@@ -170,6 +170,10 @@ func (e *execution) handleQuorumResponse(frame *quorumFrame, payload []byte, err
 		if response != nil {
 			e.gateway.recordResponse(now, frame.node, frame.sentAt, response, true, e.isLargeTransfer(response, len(payload)))
 		}
+		// The probe that would show the node as reachable again may end after this frame.
+		if errors.Is(err, transport.ErrFlowDropped) {
+			frame.node.silentSince.Store(0)
+		}
 		if errors.Is(err, transport.ErrDiscarded) {
 			e.refuseHeldReadsForMemoryLocked(now, frame)
 		} else if failure := response.GetFailure(); failure.GetCode().IsRefusal() {

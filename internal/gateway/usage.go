@@ -37,7 +37,7 @@ func (g *Gateway) registerProcess(ctx context.Context, node *storageNode, cluste
 	}
 }
 
-func (g *Gateway) runUsageReports() {
+func (g *Gateway) runUsageArchiving() {
 	for contexttime.Sleep(g.ctx, usageInterval) {
 		g.storeUsage(g.ctx, g.buildUsageReport())
 	}
@@ -70,6 +70,6 @@ func (g *Gateway) storeUsage(ctx context.Context, report *wire.GatewayUsage) {
 // sendUsage reports whether node has stored report.
 func sendUsage(ctx context.Context, node *storageNode, report *wire.GatewayUsage) bool {
 	response := &wire.AdminResponse{}
-	err := callWithTimeout(ctx, usageTimeout, node.channel, wire.Method_METHOD_REPORT_USAGE, report, response)
+	err := callWithTimeout(ctx, usageTimeout, node.channel, wire.Method_METHOD_ARCHIVE_USAGE, report, response)
 	return err == nil && response.Err() == nil
 }

@@ -58,7 +58,7 @@ var allowedMethods = map[Role]map[Role][]wire.Method{
 			wire.Method_METHOD_WATCH_CLUSTER_STATE,
 			wire.Method_METHOD_WATCH_LEADERSHIP,
 			wire.Method_METHOD_PROBE_STORAGE,
-			wire.Method_METHOD_REPORT_USAGE,
+			wire.Method_METHOD_ARCHIVE_USAGE,
 			wire.Method_METHOD_EXCHANGE_USAGE,
 			wire.Method_METHOD_CLUSTER_STATUS,
 		},

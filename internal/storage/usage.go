@@ -10,7 +10,7 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-func (n *Node) handleReportUsage(_ *transport.Call, report *wire.GatewayUsage) *wire.AdminResponse {
+func (n *Node) handleArchiveUsage(_ *transport.Call, report *wire.GatewayUsage) *wire.AdminResponse {
 	if err := n.checkClusterID(report.ClusterId); err != nil {
 		return wire.NewAdminFailure(wire.CodeInvalidArgument, "%v", err)
 	}

@@ -79,7 +79,7 @@ const (
 	// UsageRequest, and GatewayUsage from a gateway or NodeUsage from a storage node.
 	Method_METHOD_READ_USAGE Method = 500
 	// GatewayUsage, AdminResponse. From gateways to storage nodes.
-	Method_METHOD_REPORT_USAGE Method = 501
+	Method_METHOD_ARCHIVE_USAGE Method = 501
 	// ReadChangesRequest, ReadChangesResponse. A long poll, served by gateways.
 	Method_METHOD_READ_CHANGES Method = 400
 	// WaitForChangeRequest, AdminResponse. A long poll, from gateways to storage nodes.
@@ -119,7 +119,7 @@ var (
 		66:  "METHOD_RESTORE",
 		96:  "METHOD_TELEMETRY",
 		500: "METHOD_READ_USAGE",
-		501: "METHOD_REPORT_USAGE",
+		501: "METHOD_ARCHIVE_USAGE",
 		400: "METHOD_READ_CHANGES",
 		401: "METHOD_WAIT_FOR_CHANGE",
 		402: "METHOD_READ_CHANGE_LOG",
@@ -152,7 +152,7 @@ var (
 		"METHOD_RESTORE":             66,
 		"METHOD_TELEMETRY":           96,
 		"METHOD_READ_USAGE":          500,
-		"METHOD_REPORT_USAGE":        501,
+		"METHOD_ARCHIVE_USAGE":       501,
 		"METHOD_READ_CHANGES":        400,
 		"METHOD_WAIT_FOR_CHANGE":     401,
 		"METHOD_READ_CHANGE_LOG":     402,
@@ -2724,7 +2724,7 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"is_partial\x18\x04 \x01(\bR\tisPartial\x12%\n" +
 	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable\x12\x14\n" +
 	"\x05zones\x182 \x03(\tR\x05zones\x12!\n" +
-	"\fzone_indexes\x183 \x03(\rR\vzoneIndexes*\x81\x06\n" +
+	"\fzone_indexes\x183 \x03(\rR\vzoneIndexes*\x82\x06\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eMETHOD_EXECUTE\x10\x01\x12\x10\n" +
@@ -2751,8 +2751,8 @@ const file_internal_wire_data_proto_rawDesc = "" +
 	"\x11METHOD_READ_RANGE\x10A\x12\x12\n" +
 	"\x0eMETHOD_RESTORE\x10B\x12\x14\n" +
 	"\x10METHOD_TELEMETRY\x10`\x12\x16\n" +
-	"\x11METHOD_READ_USAGE\x10\xf4\x03\x12\x18\n" +
-	"\x13METHOD_REPORT_USAGE\x10\xf5\x03\x12\x18\n" +
+	"\x11METHOD_READ_USAGE\x10\xf4\x03\x12\x19\n" +
+	"\x14METHOD_ARCHIVE_USAGE\x10\xf5\x03\x12\x18\n" +
 	"\x13METHOD_READ_CHANGES\x10\x90\x03\x12\x1b\n" +
 	"\x16METHOD_WAIT_FOR_CHANGE\x10\x91\x03\x12\x1b\n" +
 	"\x16METHOD_READ_CHANGE_LOG\x10\x92\x03\x12\x1a\n" +
