@@ -3,6 +3,7 @@ package patterns
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"github.com/kiwave/kvgate/client"
 )
@@ -38,16 +39,14 @@ func (s *Store) EraseUser(ctx context.Context, userID string) error {
 }
 
 // ResumeErasures completes all interrupted erasures. Run it periodically.
-func (s *Store) ResumeErasures(ctx context.Context) error {
+func (s *Store) ResumeErasures(ctx context.Context) (failures error) {
 	for job, err := range s.DB.Scan(ctx, erasureQueue, client.ScanOptions{}) {
 		if err == nil {
 			err = s.EraseUser(ctx, job.SortKey)
 		}
-		if err != nil {
-			return err
-		}
+		failures = errors.Join(failures, err)
 	}
-	return nil
+	return failures
 }
 
 func (s *Store) eraseFromGroup(ctx context.Context, userID, partition string) error {

@@ -3,6 +3,7 @@ package patterns
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -135,6 +136,21 @@ func TestTransferAppliesOnceAfterACrashOfAnyLength(t *testing.T) {
 		f.requireError(f.Transfer(f.ctx, "t1", "a", "b", 70), nil)
 		f.requireError(f.Transfer(f.ctx, "t2", "a", "b", 70), ErrInsufficientFunds)
 		f.requireEqual(getBalances(), "[30] [70]")
+	})
+}
+
+func TestFailingCreditDelaysNoOther(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		for accountID, balance := range map[string]int64{"a": 100, "full": math.MaxInt64} {
+			_, _, err := f.DB.Increment(f.ctx, client.Key{Partition: "account:" + accountID, Sort: "balance"}, balance)
+			f.requireError(err, nil)
+		}
+		f.requireError(f.Transfer(f.ctx, "t1", "a", "full", 1), client.ErrIntegerOverflow)
+		f.requireError(f.Transfer(f.ctx, "t2", "a", "b", 10), nil)
+		_, err := f.DB.Put(f.ctx, client.Key{Partition: "account:a", Sort: "pending/t3"}, []byte(`{"account_id": "b", "amount": 5}`))
+		f.requireError(err, nil)
+		f.requireError(f.SettleTransfers(f.ctx), client.ErrIntegerOverflow)
+		f.requireEqual(f.listValues("account:b", ""), []string{"15"})
 	})
 }
 

@@ -42,19 +42,28 @@ func (s *Store) ReadReply(ctx context.Context, replyID string, offset int) (text
 func (s *Store) FollowReply(ctx context.Context, replyID string, show func(part string)) error {
 	// The cursor precedes the first read, so no chunk falls between the two.
 	cursor, err := s.DB.GetChangeCursor(ctx, "reply:"+replyID)
-	for offset := 0; err == nil; {
+	if err != nil {
+		return err
+	}
+	offset := 0
+	showRest := func() (isComplete bool, err error) {
 		text, isComplete, err := s.ReadReply(ctx, replyID, offset)
 		if offset += len(text); text != "" {
 			show(text)
 		}
-		if err != nil || isComplete {
-			return err
-		}
-		page, err := s.DB.ReadChanges(ctx, cursor, client.WithWait(10*time.Second))
+		// The feed yields a page at least every 10 s, which repeats a refused read.
+		return isComplete, replaceError(err, client.ErrRefused, nil)
+	}
+	if isComplete, err := showRest(); isComplete || err != nil {
+		return err
+	}
+	for _, err := range s.DB.FollowChanges(ctx, cursor) {
 		if err != nil {
 			return err
 		}
-		cursor = page.NextCursor
+		if isComplete, err := showRest(); isComplete || err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }

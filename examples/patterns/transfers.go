@@ -36,39 +36,35 @@ func (s *Store) Transfer(ctx context.Context, transferID, fromID, toID string, a
 	if err != nil && !errors.Is(err, client.ErrResultExpired) {
 		return replaceError(err, client.ErrConditionFailed, ErrInsufficientFunds)
 	}
-	return s.settleAccount(ctx, "account:"+fromID)
+	key := client.Key{Partition: "account:" + fromID, Sort: "pending/" + transferID}
+	return s.settleCredit(ctx, key, pending)
 }
 
-// SettleTransfers makes the credits of all interrupted transfers. Run it periodically.
-func (s *Store) SettleTransfers(ctx context.Context) error {
+// SettleTransfers makes the credits of all interrupted transfers. Run it periodically. One that fails stays pending, and delays no other.
+func (s *Store) SettleTransfers(ctx context.Context) (failures error) {
 	for partition, err := range s.DB.ListPartitions(ctx, client.PartitionOptions{Prefix: "account:"}) {
-		if err == nil {
-			err = s.settleAccount(ctx, partition)
-		}
 		if err != nil {
-			return err
+			return errors.Join(failures, err)
+		}
+		for item, err := range s.DB.Scan(ctx, partition, client.ScanOptions{Prefix: "pending/"}) {
+			if err == nil {
+				err = s.settleCredit(ctx, client.Key{Partition: partition, Sort: item.SortKey}, item.Value)
+			}
+			failures = errors.Join(failures, err)
 		}
 	}
-	return nil
+	return failures
 }
 
-func (s *Store) settleAccount(ctx context.Context, partition string) error {
-	for item, err := range s.DB.Scan(ctx, partition, client.ScanOptions{Prefix: "pending/"}) {
-		if err != nil {
-			return err
-		}
-		var pending credit
-		if err := json.Unmarshal(item.Value, &pending); err != nil {
-			return fmt.Errorf("decode sort_key=%s of partition=%s: %w", item.SortKey, partition, err)
-		}
-		requestID := client.WithRequestID("credit/" + strings.TrimPrefix(item.SortKey, "pending/"))
-		_, _, err = s.DB.Increment(ctx, client.Key{Partition: "account:" + pending.AccountID, Sort: "balance"}, pending.Amount, requestID)
-		if err != nil && !errors.Is(err, client.ErrResultExpired) {
-			return err
-		}
-		if err := s.DB.Delete(ctx, client.Key{Partition: partition, Sort: item.SortKey}); err != nil {
-			return err
-		}
+func (s *Store) settleCredit(ctx context.Context, pendingKey client.Key, encodedCredit []byte) error {
+	var pending credit
+	if err := json.Unmarshal(encodedCredit, &pending); err != nil {
+		return fmt.Errorf("decode key=%+v: %w", pendingKey, err)
 	}
-	return nil
+	requestID := client.WithRequestID("credit/" + strings.TrimPrefix(pendingKey.Sort, "pending/"))
+	_, _, err := s.DB.Increment(ctx, client.Key{Partition: "account:" + pending.AccountID, Sort: "balance"}, pending.Amount, requestID)
+	if err != nil && !errors.Is(err, client.ErrResultExpired) {
+		return fmt.Errorf("make the credit of key=%+v: %w", pendingKey, err)
+	}
+	return s.DB.Delete(ctx, pendingKey)
 }
