@@ -1604,8 +1604,10 @@ func (x *Split) GetLogTerm() uint64 {
 type WatchClusterStateRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node answers when it has a higher version, or after max_wait_ms.
-	KnownVersion  uint64 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
-	MaxWaitMs     uint32 `protobuf:"varint,2,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
+	KnownVersion uint64 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	MaxWaitMs    uint32 `protobuf:"varint,2,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
+	// The caller has the shards of known_version, and understands omits_known_shards.
+	KeepsShards   bool `protobuf:"varint,460,opt,name=keeps_shards,json=keepsShards,proto3" json:"keeps_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1654,6 +1656,13 @@ func (x *WatchClusterStateRequest) GetMaxWaitMs() uint32 {
 	return 0
 }
 
+func (x *WatchClusterStateRequest) GetKeepsShards() bool {
+	if x != nil {
+		return x.KeepsShards
+	}
+	return false
+}
+
 type WatchClusterStateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the node has no higher version.
@@ -1662,8 +1671,10 @@ type WatchClusterStateResponse struct {
 	TopologyUnchanged bool `protobuf:"varint,2,opt,name=topology_unchanged,json=topologyUnchanged,proto3" json:"topology_unchanged,omitempty"`
 	// From a gateway: the storage nodes that have listed this process, so that configuration changes have waited for it.
 	ListingNodeIds []uint64 `protobuf:"fixed64,110,rep,packed,name=listing_node_ids,json=listingNodeIds,proto3" json:"listing_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// state has only the nodes, the configuration, and the shards that may differ from those of known_version.
+	OmitsKnownShards bool `protobuf:"varint,460,opt,name=omits_known_shards,json=omitsKnownShards,proto3" json:"omits_known_shards,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WatchClusterStateResponse) Reset() {
@@ -1715,6 +1726,13 @@ func (x *WatchClusterStateResponse) GetListingNodeIds() []uint64 {
 		return x.ListingNodeIds
 	}
 	return nil
+}
+
+func (x *WatchClusterStateResponse) GetOmitsKnownShards() bool {
+	if x != nil {
+		return x.OmitsKnownShards
+	}
+	return false
 }
 
 // WatchLeadershipRequest also announces a gateway: the node lists gateway_address for as long as
@@ -4613,14 +4631,16 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x06splits\x18\x06 \x03(\v2\x10.kvgate.v1.SplitR\x06splits\"T\n" +
 	"\x05Split\x120\n" +
 	"\x05child\x18\x01 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05child\x12\x19\n" +
-	"\blog_term\x18\x02 \x01(\x04R\alogTerm\"_\n" +
+	"\blog_term\x18\x02 \x01(\x04R\alogTerm\"\x83\x01\n" +
 	"\x18WatchClusterStateRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12\x1e\n" +
-	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\"\xa3\x01\n" +
+	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\x12\"\n" +
+	"\fkeeps_shards\x18\xcc\x03 \x01(\bR\vkeepsShards\"\xd2\x01\n" +
 	"\x19WatchClusterStateResponse\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.kvgate.v1.ClusterStateR\x05state\x12-\n" +
 	"\x12topology_unchanged\x18\x02 \x01(\bR\x11topologyUnchanged\x12(\n" +
-	"\x10listing_node_ids\x18n \x03(\x06R\x0elistingNodeIds\"\xfe\x01\n" +
+	"\x10listing_node_ids\x18n \x03(\x06R\x0elistingNodeIds\x12-\n" +
+	"\x12omits_known_shards\x18\xcc\x03 \x01(\bR\x10omitsKnownShards\"\xfe\x01\n" +
 	"\x16WatchLeadershipRequest\x12!\n" +
 	"\fknown_digest\x18\x01 \x01(\x06R\vknownDigest\x12\x1e\n" +
 	"\vmax_wait_ms\x18\x02 \x01(\rR\tmaxWaitMs\x12'\n" +

@@ -537,6 +537,7 @@ func (m *WatchClusterStateRequest) CloneVT() *WatchClusterStateRequest {
 	r := new(WatchClusterStateRequest)
 	r.KnownVersion = m.KnownVersion
 	r.MaxWaitMs = m.MaxWaitMs
+	r.KeepsShards = m.KeepsShards
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -555,6 +556,7 @@ func (m *WatchClusterStateResponse) CloneVT() *WatchClusterStateResponse {
 	r := new(WatchClusterStateResponse)
 	r.State = m.State.CloneVT()
 	r.TopologyUnchanged = m.TopologyUnchanged
+	r.OmitsKnownShards = m.OmitsKnownShards
 	if rhs := m.ListingNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2338,6 +2340,9 @@ func (this *WatchClusterStateRequest) EqualVT(that *WatchClusterStateRequest) bo
 	if this.MaxWaitMs != that.MaxWaitMs {
 		return false
 	}
+	if this.KeepsShards != that.KeepsShards {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2368,6 +2373,9 @@ func (this *WatchClusterStateResponse) EqualVT(that *WatchClusterStateResponse) 
 		if vx != vy {
 			return false
 		}
+	}
+	if this.OmitsKnownShards != that.OmitsKnownShards {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5377,6 +5385,18 @@ func (m *WatchClusterStateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsShards {
+		i--
+		if m.KeepsShards {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.MaxWaitMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxWaitMs))
 		i--
@@ -5419,6 +5439,18 @@ func (m *WatchClusterStateResponse) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmitsKnownShards {
+		i--
+		if m.OmitsKnownShards {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.ListingNodeIds) > 0 {
 		for iNdEx := len(m.ListingNodeIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -8571,6 +8603,9 @@ func (m *WatchClusterStateRequest) SizeVT() (n int) {
 	if m.MaxWaitMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxWaitMs))
 	}
+	if m.KeepsShards {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8590,6 +8625,9 @@ func (m *WatchClusterStateResponse) SizeVT() (n int) {
 	}
 	if len(m.ListingNodeIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ListingNodeIds)*8)) + len(m.ListingNodeIds)*8
+	}
+	if m.OmitsKnownShards {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12803,6 +12841,26 @@ func (m *WatchClusterStateRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12962,6 +13020,26 @@ func (m *WatchClusterStateResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListingNodeIds", wireType)
 			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsKnownShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsKnownShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22049,6 +22127,26 @@ func (m *WatchClusterStateRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22208,6 +22306,26 @@ func (m *WatchClusterStateResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListingNodeIds", wireType)
 			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsKnownShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsKnownShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
