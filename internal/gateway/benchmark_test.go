@@ -47,7 +47,7 @@ func BenchmarkForwardGets(b *testing.B) {
 	for index := range uint64(shardCount) {
 		state.Shards = append(state.Shards, &wire.ShardDescriptor{ShardId: index + 1, Replicas: []*wire.Replica{{NodeId: 1}, {NodeId: 2}, {NodeId: 3}}})
 	}
-	gateway.applyClusterState(state)
+	gateway.applyClusterState(state, false)
 	for index := range uint64(shardCount) {
 		hashRange := &wire.HashRange{First: index*(math.MaxUint64/shardCount) + 1, Last: math.MaxUint64}
 		gateway.learnLeaders([]*wire.ShardLeader{{ShardId: index + 1, HashRange: hashRange, Term: 1, NodeId: index%nodeCount + 1}})

@@ -34,10 +34,17 @@ type listSources struct {
 	sources [2]listSource
 	// merged has the zone of each address. It is replaced, never modified.
 	merged map[string]string
+	// inputs is what merged was last built from, or nil.
+	inputs *listInputs
 	// isUnavailable is that of the published list.
 	isUnavailable atomic.Bool
 	// isPassive means that merged has this gateway, and that health.SelectObservers omits it.
 	isPassive atomic.Bool
+}
+
+type listInputs struct {
+	first, second *wire.GatewayList
+	state         listState
 }
 
 type listSource struct {
@@ -139,6 +146,12 @@ func (g *Gateway) refreshDirectory() {
 	}
 	state.isUnavailable = state.isUnavailable || g.checkState(current.membership) != nil
 	state.isPartial = state.isUnavailable || !l.sources[0].isCurrent || !l.sources[1].isCurrent
+	// Every new leader causes a call, and most change no list.
+	inputs := listInputs{l.sources[0].list, l.sources[1].list, state}
+	if l.inputs != nil && *l.inputs == inputs {
+		return
+	}
+	l.inputs = &inputs
 	merged := make(map[string]string, len(l.merged))
 	if state.isPartial {
 		maps.Copy(merged, l.merged)

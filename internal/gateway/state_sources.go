@@ -117,7 +117,7 @@ func (g *Gateway) fetchStateOnce(ctx context.Context, address string, wait time.
 }
 
 func (g *Gateway) fetchState(ctx context.Context, channel *transport.Channel, wait time.Duration) (*wire.WatchClusterStateResponse, error) {
-	request := &wire.WatchClusterStateRequest{KnownVersion: g.view.Load().version, MaxWaitMs: uint32(wait.Milliseconds())}
+	request := &wire.WatchClusterStateRequest{KnownVersion: g.view.Load().version, MaxWaitMs: uint32(wait.Milliseconds()), KeepsShards: true}
 	response := &wire.WatchClusterStateResponse{}
 	return response, callWithTimeout(ctx, wait+pollGrace, channel, wire.Method_METHOD_WATCH_CLUSTER_STATE, request, response)
 }
@@ -152,7 +152,7 @@ func (g *Gateway) acceptState(address string, response *wire.WatchClusterStateRe
 	case response.TopologyUnchanged:
 		g.applyConfig(state)
 	default:
-		g.applyClusterState(state)
+		g.applyClusterState(state, response.OmitsKnownShards)
 		g.refreshDirectory()
 	}
 	return nil

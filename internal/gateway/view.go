@@ -49,6 +49,8 @@ type membership struct {
 	nodeIndexes map[uint64]int32
 	// replicaNodes has the node indexes of each shard's replicas, by shard ID.
 	replicaNodes map[uint64][]int32
+	// learnerNodes has those of them that are no voters.
+	learnerNodes map[uint64][]int32
 	// isVoter reports, by node index, which nodes are a voter of any shard.
 	isVoter []bool
 	// describedNodes has the retired nodes too.
@@ -132,10 +134,14 @@ func (g *Gateway) publishViewLocked(v *view) {
 	}
 }
 
-// applyClusterState replaces the membership. The caller holds stateMutex.
-func (g *Gateway) applyClusterState(state *wire.ClusterState) {
+// applyClusterState replaces the membership. With omitsKnownShards it keeps the shards that state lacks. The caller holds stateMutex.
+func (g *Gateway) applyClusterState(state *wire.ClusterState, omitsKnownShards bool) {
 	previous := g.view.Load().membership
 	members := g.parseMembership(state, previous)
+	if omitsKnownShards {
+		members.inheritShards(previous)
+	}
+	members.markVoters()
 	members.settings = g.parseSettings(state.Config)
 
 	g.viewMutex.Lock()
@@ -160,6 +166,7 @@ func (g *Gateway) parseMembership(state *wire.ClusterState, previous *membership
 		version:      state.Version,
 		nodeIndexes:  map[uint64]int32{},
 		replicaNodes: make(map[uint64][]int32, len(state.Shards)),
+		learnerNodes: map[uint64][]int32{},
 	}
 	for _, node := range state.Nodes {
 		members.describedNodes = append(members.describedNodes, node.CloneVT())
@@ -168,20 +175,51 @@ func (g *Gateway) parseMembership(state *wire.ClusterState, previous *membership
 			members.nodes = append(members.nodes, g.reuseOrOpenNode(node, previous, state.ClusterId))
 		}
 	}
-	members.isVoter = make([]bool, len(members.nodes))
 	// Small slices would survive among the decoded state's garbage, and keep its pages resident.
 	indexes := make([]int32, 0, 3*len(state.Shards))
 	for _, shard := range state.Shards {
 		start := len(indexes)
 		for _, replica := range shard.Replicas {
 			if index := members.findNode(replica.NodeId); index != noNode {
-				indexes = append(indexes, index)
-				members.isVoter[index] = members.isVoter[index] || replica.IsVoter()
+				if indexes = append(indexes, index); !replica.IsVoter() {
+					members.learnerNodes[shard.ShardId] = append(members.learnerNodes[shard.ShardId], index)
+				}
 			}
 		}
 		members.replicaNodes[shard.ShardId] = indexes[start:]
 	}
 	return members
+}
+
+// inheritShards adds the shards of previous that m lacks, whose nodes may have other indexes by now.
+func (m *membership) inheritShards(previous *membership) {
+	indexes := make([]int32, 0, 3*len(previous.replicaNodes))
+	convertIndexes := func(previousIndexes []int32) []int32 {
+		start := len(indexes)
+		for _, previousIndex := range previousIndexes {
+			if index := m.findNode(previous.nodes[previousIndex].id); index != noNode {
+				indexes = append(indexes, index)
+			}
+		}
+		return indexes[start:]
+	}
+	for shardID, replicas := range previous.replicaNodes {
+		if _, isChanged := m.replicaNodes[shardID]; isChanged {
+			continue
+		}
+		if m.replicaNodes[shardID] = convertIndexes(replicas); len(previous.learnerNodes[shardID]) > 0 {
+			m.learnerNodes[shardID] = convertIndexes(previous.learnerNodes[shardID])
+		}
+	}
+}
+
+func (m *membership) markVoters() {
+	m.isVoter = make([]bool, len(m.nodes))
+	for shardID, replicas := range m.replicaNodes {
+		for _, index := range replicas {
+			m.isVoter[index] = m.isVoter[index] || !slices.Contains(m.learnerNodes[shardID], index)
+		}
+	}
 }
 
 func (g *Gateway) reuseOrOpenNode(described *wire.Node, previous *membership, clusterID uint64) *storageNode {

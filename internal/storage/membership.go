@@ -161,6 +161,7 @@ func (n *Node) publishClusterState(state *wire.ClusterState) {
 		n.config.OnConfig(state.GetConfig())
 	}
 	n.peers.ObserveClusterState(state)
+	n.shardHistory.Store(n.shardHistory.Load().Extend(state))
 	n.clusterState.store(state)
 }
 

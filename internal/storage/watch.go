@@ -81,6 +81,9 @@ func (n *Node) handleWatchClusterState(call *transport.Call, request *wire.Watch
 		state = &wire.ClusterState{ClusterId: state.ClusterId, Version: state.Version, Config: state.Config}
 		return &wire.WatchClusterStateResponse{State: state, TopologyUnchanged: true}
 	}
+	if changes := n.shardHistory.Load().BuildChanges(request.KnownVersion); changes != nil && request.KeepsShards {
+		return &wire.WatchClusterStateResponse{State: changes, OmitsKnownShards: true}
+	}
 	return &wire.WatchClusterStateResponse{State: state}
 }
 

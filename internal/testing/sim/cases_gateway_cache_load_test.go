@@ -18,12 +18,13 @@ import (
 )
 
 var (
-	cacheGatewayCount = flag.Int("cache.gateways", 6, "the gateways of TestCacheHitsUnderSharedWrites")
-	cacheStorageCount = flag.Int("cache.storage", 4, "its storage nodes, each with two shards")
-	cacheDuration     = flag.Duration("cache.duration", time.Second, "the virtual time of each of its phases")
-	cacheRoundTrip    = flag.Duration("cache.round-trip", 750*time.Microsecond, "the mean round trip of its network")
-	cachePacketCost   = flag.Duration("cache.packet-cost", 0, "the CPU time that each read or write of a connection costs a storage node")
-	cacheStageRate    = flag.Int("cache.stages", 133, "the requests a second of each gateway")
+	cacheGatewayCount   = flag.Int("cache.gateways", 6, "the gateways of TestCacheHitsUnderSharedWrites")
+	cacheStorageCount   = flag.Int("cache.storage", 4, "its storage nodes, each with two shards")
+	cacheDuration       = flag.Duration("cache.duration", time.Second, "the virtual time of each of its phases")
+	cacheRoundTrip      = flag.Duration("cache.round-trip", 750*time.Microsecond, "the mean round trip of its network")
+	cachePacketCost     = flag.Duration("cache.packet-cost", 0, "the CPU time that each read or write of a connection costs a storage node")
+	cacheLossPhaseCount = flag.Int("cache.loss-phases", 0, "the phases after the loss of every cache, which replace that with the pauses")
+	cacheStageRate      = flag.Int("cache.stages", 133, "the requests a second of each gateway")
 )
 
 // The default rates are those of a gateway, and of the whole cluster, at 2M calls a second with 600 gateways.
@@ -160,6 +161,16 @@ func TestCacheHitsUnderSharedWrites(t *testing.T) {
 		fills.Wait()
 		const minHitRatio = 0.75
 		healthyRatio := load.runPhase("healthy", gatewayNames)
+		if *cacheLossPhaseCount > 0 {
+			// The removal of any prefix empties every cache.
+			s.requireNoError(s.SetCachedPrefixes(cachedPrefix, "removed"))
+			time.Sleep(time.Second)
+			s.requireNoError(s.SetCachedPrefixes(cachedPrefix))
+			for index := range *cacheLossPhaseCount {
+				load.runPhase(fmt.Sprint("all caches lost, phase ", index), gatewayNames)
+			}
+			return
+		}
 		// A node that leads no shard delays nothing.
 		paused := s.listOtherNodes(s.FindLeader(1))[0]
 		for _, shardID := range s.ListShardIDs() {
