@@ -11,6 +11,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Configuring the peers](peers.md)
 - [Width: every operation at every size](width.md)
 - [Scaling to a fleet](scaling.md)
+- [What fails first in a larger fleet](larger-fleets.md)
 - [The rehearsal on 24 storage machines](rehearsal.md)
 - [Data beyond memory](large-data.md)
 - [Cold reads and a deep level 0](cold-reads.md)

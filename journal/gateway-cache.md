@@ -95,7 +95,9 @@ The figures are the action p99 of the worst half second, which is otherwise 26 t
 | One of 4 gateways is paused for 2 s | 51 to 60 ms | 49 to 56 ms |
 | One storage node is paused for 2 s | 206 to 262 ms | 213 to 252 ms |
 
-A hot set of 10,000 keys refills quickly through 4 gateways. This says little about the loss of 600 caches at full load, which was not measured.
+A hot set of 10,000 keys refills quickly through 4 gateways. The simulation has a fifth of the target, with its rates per node and per gateway, 700 writes a second and 40 µs per packet:
+`-cache.storage=24 -cache.gateways=120 -cache.packet-cost=40us -cache.round-trip=2ms -cache.duration=2s -cache.loss-phases=4`. When every cache is emptied, hits fall from 85% to 39% in the first 2 s, and
+reach 55, 60 and 63% in the next three periods. The median node sends 43% more frames at first, and the reads' p99 stays at 10.5 ms. Those nodes were about a third busy.
 
 **700 writes a second** to 10,000 shared keys that are read and written with one Zipf distribution, in the simulation's virtual time:
 `go test ./internal/testing/sim -run SharedWrites -v -cache.gateways=200 -cache.storage=12 -cache.duration=5s`. Every read's version is checked.

@@ -15,6 +15,10 @@ The online checker needs every write of a key to pass through one process, and a
 | Record every call for the history | 2M calls/s do not fit into a file that can be collected |
 | One history client per generator, in groups of four that change with time | Chosen. 320 s with 4 gateways take 78 KB per generator |
 
+Later the shared keys had to be written too, or the gateway cache would have gone untested. Their versions order the writes, so no search is needed: an answer is stale exactly if one with a higher version ended before it began.
+A generator keeps each put, and for each version that it read the last start and the first end. The whole drill would have about 40 million of those, so all generators keep the same sample of 800,000 versions, by a hash.
+A gateway that dropped 2% of its invalidations caused 93 wrong answers in 9 s.
+
 Each operation is widened by the clock error at both ends. That can only add valid orders, and every rule that compares two
 times becomes more lenient, so it causes no false violation. It hides staleness below 100 ms. Generators on two separate
 clusters fail the check although each one's own history is valid.
