@@ -28,6 +28,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Shedding for one storage node of many](local-shedding.md)
 - [Levels against server-issued credits](credits.md)
 - [One ledger for calls and bytes](limits.md)
+- [A tenant's limit for the whole fleet](fleet-limit.md)
 - [One overload controller per client process](client-overload.md)
 - [Bursts whose actions differ from the usual ones](mixed-traffic.md)
 - [Connections, handshakes and refusals over HTTP](http-overhead.md)
@@ -95,6 +96,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Power loss and slow disks on separate machines](power-loss.md)
 - [Getting space back from a full disk](full-disks.md)
 - [Evicting the leaders of a slow storage node](node-health.md)
+- [Nodes that lack some of their CPU time](lagging-nodes.md)
 - [Nodes that change their address](addresses.md)
 - [Controller: placement, repair and rebalancing](controller.md)
 - [One objective for every replica move](placement-objective.md)
