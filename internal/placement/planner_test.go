@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/testing/clustermodel"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -401,22 +402,24 @@ func BenchmarkPlanRound(b *testing.B) {
 			}
 		},
 		"doubled": func(m *modelCluster) {
-			for range 120 {
+			for range len(m.State.Nodes) {
 				m.AddNode(3)
 			}
 		},
 	} {
-		b.Run(name, func(b *testing.B) {
-			m := newModelCluster(b, 1, 120, 3, 4096, Policy{})
-			prepare(m)
-			m.runRound()
-			m.Now = m.Now.Add(time.Minute)
-			reports := m.BuildReports()
-			for b.Loop() {
-				view := NewClusterView(m.State, reports)
-				m.history.ObserveView(view, m.Now)
-				PlanSteps(view, m.history, m.Now)
-			}
-		})
+		for _, fleet := range clustermodel.Fleets {
+			b.Run(name+"/"+fleet.String(), func(b *testing.B) {
+				m := newModelCluster(b, 1, fleet.NodeCount, 3, fleet.ShardCount, Policy{})
+				prepare(m)
+				m.runRound()
+				m.Now = m.Now.Add(time.Minute)
+				reports := m.BuildReports()
+				for b.Loop() {
+					view := NewClusterView(m.State, reports)
+					m.history.ObserveView(view, m.Now)
+					PlanSteps(view, m.history, m.Now)
+				}
+			})
+		}
 	}
 }

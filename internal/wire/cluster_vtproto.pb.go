@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 	unsafe "unsafe"
 )
 
@@ -446,6 +447,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.Weight = m.Weight
 	r.MaxCallsPerSecond = m.MaxCallsPerSecond
 	r.MaxOutstandingCalls = m.MaxOutstandingCalls
+	r.MaxFleetCallsPerSecond = m.MaxFleetCallsPerSecond
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -663,6 +665,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.DiskExhausted = m.DiskExhausted
 	r.TimeMs = m.TimeMs
 	r.DiskReserveBytes = m.DiskReserveBytes
+	r.ReleasedFraction = m.ReleasedFraction
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -1479,6 +1482,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Condition = m.Condition
 	r.DiskExhausted = m.DiskExhausted
 	r.ExclusionCause = m.ExclusionCause
+	r.ReleasedFraction = m.ReleasedFraction
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2203,6 +2207,9 @@ func (this *Tenant) EqualVT(that *Tenant) bool {
 	if this.MaxOutstandingCalls != that.MaxOutstandingCalls {
 		return false
 	}
+	if this.MaxFleetCallsPerSecond != that.MaxFleetCallsPerSecond {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2605,6 +2612,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ReleasedFraction != that.ReleasedFraction {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3998,6 +4008,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	if this.ExclusionCause != that.ExclusionCause {
 		return false
 	}
+	if this.ReleasedFraction != that.ReleasedFraction {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -5138,6 +5151,13 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxFleetCallsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxFleetCallsPerSecond))
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.MaxOutstandingCalls != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxOutstandingCalls))
 		i--
@@ -5701,6 +5721,14 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReleasedFraction != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ReleasedFraction))))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x95
 	}
 	if len(m.RefusedShardIds) > 0 {
 		var pksize2 int
@@ -7927,6 +7955,14 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReleasedFraction != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ReleasedFraction))))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x95
+	}
 	if len(m.ExclusionCause) > 0 {
 		i -= len(m.ExclusionCause)
 		copy(dAtA[i:], m.ExclusionCause)
@@ -8510,6 +8546,9 @@ func (m *Tenant) SizeVT() (n int) {
 	if m.MaxOutstandingCalls != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxOutstandingCalls))
 	}
+	if m.MaxFleetCallsPerSecond != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxFleetCallsPerSecond))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8790,6 +8829,9 @@ func (m *NodeReport) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ReleasedFraction != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9684,6 +9726,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.ExclusionCause)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReleasedFraction != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12306,6 +12351,25 @@ func (m *Tenant) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxFleetCallsPerSecond", wireType)
+			}
+			m.MaxFleetCallsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxFleetCallsPerSecond |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14012,6 +14076,17 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedShardIds", wireType)
 			}
+		case 530:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFraction", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ReleasedFraction = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18814,6 +18889,17 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExclusionCause = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 530:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFraction", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ReleasedFraction = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21592,6 +21678,25 @@ func (m *Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxFleetCallsPerSecond", wireType)
+			}
+			m.MaxFleetCallsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxFleetCallsPerSecond |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23318,6 +23423,17 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedShardIds", wireType)
 			}
+		case 530:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFraction", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ReleasedFraction = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28169,6 +28285,17 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ExclusionCause = stringValue
 			iNdEx = postIndex
+		case 530:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFraction", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ReleasedFraction = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
