@@ -539,6 +539,7 @@ func (m *WatchClusterStateRequest) CloneVT() *WatchClusterStateRequest {
 	r := new(WatchClusterStateRequest)
 	r.KnownVersion = m.KnownVersion
 	r.MaxWaitMs = m.MaxWaitMs
+	r.KeepsShards = m.KeepsShards
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -557,6 +558,7 @@ func (m *WatchClusterStateResponse) CloneVT() *WatchClusterStateResponse {
 	r := new(WatchClusterStateResponse)
 	r.State = m.State.CloneVT()
 	r.TopologyUnchanged = m.TopologyUnchanged
+	r.OmitsKnownShards = m.OmitsKnownShards
 	if rhs := m.ListingNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2345,6 +2347,9 @@ func (this *WatchClusterStateRequest) EqualVT(that *WatchClusterStateRequest) bo
 	if this.MaxWaitMs != that.MaxWaitMs {
 		return false
 	}
+	if this.KeepsShards != that.KeepsShards {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2375,6 +2380,9 @@ func (this *WatchClusterStateResponse) EqualVT(that *WatchClusterStateResponse) 
 		if vx != vy {
 			return false
 		}
+	}
+	if this.OmitsKnownShards != that.OmitsKnownShards {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5397,6 +5405,18 @@ func (m *WatchClusterStateRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsShards {
+		i--
+		if m.KeepsShards {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.MaxWaitMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxWaitMs))
 		i--
@@ -5439,6 +5459,18 @@ func (m *WatchClusterStateResponse) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmitsKnownShards {
+		i--
+		if m.OmitsKnownShards {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.ListingNodeIds) > 0 {
 		for iNdEx := len(m.ListingNodeIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -8610,6 +8642,9 @@ func (m *WatchClusterStateRequest) SizeVT() (n int) {
 	if m.MaxWaitMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxWaitMs))
 	}
+	if m.KeepsShards {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8629,6 +8664,9 @@ func (m *WatchClusterStateResponse) SizeVT() (n int) {
 	}
 	if len(m.ListingNodeIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ListingNodeIds)*8)) + len(m.ListingNodeIds)*8
+	}
+	if m.OmitsKnownShards {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12867,6 +12905,26 @@ func (m *WatchClusterStateRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13026,6 +13084,26 @@ func (m *WatchClusterStateResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListingNodeIds", wireType)
 			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsKnownShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsKnownShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22154,6 +22232,26 @@ func (m *WatchClusterStateRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22313,6 +22411,26 @@ func (m *WatchClusterStateResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListingNodeIds", wireType)
 			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsKnownShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsKnownShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
