@@ -49,7 +49,15 @@ func SwitchOver(ctx context.Context, source, target *Cluster, name string, progr
 	if err != nil || s.source.isStandbyOf(s.target) {
 		return err
 	}
-	if err := s.changeRoles(ctx); err != nil {
+	// The first shard decides between switchovers to two standbys.
+	err = s.source.changeRole(ctx, s.source.survey.shards[:1], s.buildChange(wire.RoleDraining, s.target, nil))
+	if errors.Is(err, ErrConflict) && s.source.isPrimary() {
+		return fmt.Errorf("another switchover has started first: %w", err)
+	}
+	if err == nil {
+		err = s.changeRoles(ctx)
+	}
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrRolesChanged, err)
 	}
 	return nil
@@ -146,12 +154,9 @@ func (s *switchover) changeRoles(ctx context.Context) error {
 // freezeSource ends with a survey in which every shard of the source is frozen.
 func (s *switchover) freezeSource(ctx context.Context) error {
 	s.progress.StartPhase("stop the writes of the source")
-	source, drain := s.source, s.buildChange(wire.RoleDraining, s.target, nil)
-	// The first shard decides between switchovers to two standbys.
-	for _, shards := range [][]*wire.OpenRangeResponse{source.survey.shards[:1], source.survey.shards[1:]} {
-		if err := source.changeRole(ctx, shards, drain); err != nil {
-			return err
-		}
+	source := s.source
+	if err := source.changeRole(ctx, source.survey.shards[1:], s.buildChange(wire.RoleDraining, s.target, nil)); err != nil {
+		return err
 	}
 	// Ending a pipeline can take a fence in any other shard.
 	err := source.cluster.waitForShards(ctx, func(state *wire.ShardState) bool { return !state.HasWriteIntents(source.namespace.Id) })
@@ -203,6 +208,8 @@ type Loss struct {
 	Positions []*wire.StandbyPosition
 	// Cursor is nil without Positions. In the former source, its changes are exactly the lost writes.
 	Cursor *wire.ChangeCursor
+	// SuccessorID is 0, or the cluster to which the namespace was being switched over. All writes that it has accepted are lost.
+	SuccessorID uint64
 }
 
 // ForcePromotion makes a namespace accept writes without its source, whatever its role. A repeated call returns the same Loss.
@@ -242,7 +249,11 @@ func (s *site) computeUnusedVersion() uint64 {
 
 func (s *site) describeLoss() (loss Loss) {
 	for _, shard := range s.survey.shards {
-		if role := shard.State.FindRole(s.namespace.Id); len(role.GetPositions()) > 0 {
+		role := shard.State.FindRole(s.namespace.Id)
+		if role.GetIsForced() && len(role.Positions) == 0 {
+			loss.SuccessorID = max(loss.SuccessorID, role.PeerClusterId)
+		}
+		if len(role.GetPositions()) > 0 {
 			loss.Positions = append(loss.Positions, wire.ClipStandbyPositions(role.Positions, shard.HashRange)...)
 			loss.Cursor = &wire.ChangeCursor{ClusterID: role.PeerClusterId, NamespaceID: role.PeerNamespaceId, Namespace: s.namespace.Name}
 		}

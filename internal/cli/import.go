@@ -106,6 +106,10 @@ func (r *importRun) importLines(ctx context.Context, command *cobra.Command, tar
 			"The %d rows before it are imported, and none after it. Correct it and repeat with --start-line %d, or add --skip-invalid.%s",
 			result.ImportedCount, result.NextLine, streamAdvice)}
 	}
+	if isReadOnlyRejection(err) {
+		return exitError{fmt.Errorf("%s: %w", name, err), exitConflict,
+			fmt.Sprintf("Import into the primary cluster, with --start-line %d.%s", result.NextLine, streamAdvice)}
+	}
 	if err != nil {
 		if options.IfAbsent {
 			streamAdvice += " With --if-absent, a repeat keeps any list that was written in part, so check the result with 'kvgate compare'."

@@ -126,8 +126,7 @@ func newPromoteCommand() *cobra.Command {
 				primaryID, standbyID := backup.Hex(target.ID()), backup.Hex(source.ID())
 				return flags.printResult(command.OutOrStdout(),
 					map[string]any{"namespace": name, "primary_cluster_id": primaryID, "standby_cluster_id": standbyID},
-					fmt.Sprintf("Namespace %s accepts writes in cluster %s, and cluster %s is its standby. "+
-						"Point the clients at the former.",
+					fmt.Sprintf("Namespace %s accepts writes in cluster %s, so point the clients there. Cluster %s is its standby.",
 						name, primaryID, standbyID))
 			})
 		},
@@ -177,6 +176,18 @@ func (f *transferFlags) printLoss(command *cobra.Command, name string, loss back
 			}
 		}
 	}
+	if loss.SuccessorID != 0 {
+		result["successor_cluster_id"] = backup.Hex(loss.SuccessorID)
+		lines = append(lines, fmt.Sprintf("A switchover with cluster %s was unfinished. Any writes that it has accepted since are missing here.",
+			backup.Hex(loss.SuccessorID)))
+	}
+	lines = append(lines, "Keep every client away from the other cluster, which may accept writes too.")
 	result["ranges"] = ranges
 	return f.printResult(command.OutOrStdout(), result, strings.Join(lines, "\n"))
+}
+
+// isReadOnlyRejection reports whether a bulk command has tried to write to a standby.
+func isReadOnlyRejection(err error) bool {
+	rejection, _ := errors.AsType[backup.RejectionError](err)
+	return rejection.Result.GetCode() == wire.CodeReadOnly
 }

@@ -159,7 +159,7 @@ func classifyTransferError(err error, advice string) error {
 		return nil
 	case errors.Is(err, backup.ErrConflict) && errors.Is(err, backup.ErrUnfinished):
 		return exitError{err, exitConflict, advice}
-	case errors.Is(err, backup.ErrConflict):
+	case errors.Is(err, backup.ErrConflict), isReadOnlyRejection(err):
 		return exitError{err, exitConflict, ""}
 	case errors.Is(err, backup.ErrUnavailable):
 		return exitError{err, exitUnavailable, advice}

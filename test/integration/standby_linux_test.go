@@ -36,6 +36,7 @@ func TestStandbySwitchoverAndForcedPromotion(t *testing.T) {
 	source.runCommand("", "put", "first", "", "value")
 	waitForCopy(standby, "first")
 	standby.startCommand("", "put", "first", "", "other").requireExit(4, "read_only")
+	standby.startCommand(`{"partition_key": "first", "sort_key": "", "value": "eA=="}`+"\n", "import").requireExit(4, "read_only")
 	gateway := standby.Manifest().Nodes[slices.IndexFunc(standby.Manifest().Nodes, func(node localcluster.NodeInfo) bool {
 		return node.Role == localcluster.RoleGateway
 	})]

@@ -424,3 +424,25 @@ func TestContinuousBackupCatchesUpWithALargeLog(t *testing.T) {
 		}
 	}, useLargeEntries)
 }
+
+// The times of a restore are those of the cluster's clocks.
+func TestContinuousBackupWithAWorkerWhoseClockIsWrong(t *testing.T) {
+	for _, offset := range []time.Duration{-45 * time.Second, 45 * time.Second} {
+		t.Run(fmt.Sprint("cluster_offset=", offset), func(t *testing.T) {
+			runScenario(t, sim.Options{}, func(_ *testing.T, s *scenario) {
+				for _, name := range s.StorageNames() {
+					s.SetClockOffset(name, offset)
+				}
+				time.Sleep(max(-offset, 0) + 5*time.Second)
+				b := s.newContinuousBackup()
+				stop := b.startWorker(backup.ContinuousOptions{})
+				s.putValues(5, 10, time.Second)
+				at, rows := markTime().Add(offset), s.listRows("default")
+				s.putValues(5, 10, time.Second)
+				time.Sleep(max(offset, 0))
+				stop()
+				b.requireRowsAt(at, rows)
+			})
+		})
+	}
+}

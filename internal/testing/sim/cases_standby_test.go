@@ -85,7 +85,7 @@ func (s *standbyScenario) requireWritable(isWritable ...bool) {
 func TestStandbyAppliesRenewalsThatArriveAfterTheExpiry(t *testing.T) {
 	runStandbyScenario(t, sim.Options{}, func(t *testing.T, s *standbyScenario) {
 		var fields strings.Builder
-		for index := range 200 {
+		for index := range 2000 {
 			fmt.Fprintf(&fields, " f%d v", index)
 		}
 		for _, command := range []string{
@@ -112,6 +112,10 @@ func TestStandbyAppliesRenewalsThatArriveAfterTheExpiry(t *testing.T) {
 		}
 		s.standby.RestartWithEmptyDisk("s2")
 		time.Sleep(20 * time.Second)
+		// A scan records the expired rows that it passes as a dead range.
+		if page, err := s.standbyKV.ScanPage(t.Context(), "hash", client.ScanOptions{}); err != nil || len(page.Items) > 0 {
+			t.Errorf("a scan has %d rows and error=%v before the renewal arrives, expected neither", len(page.Items), err)
+		}
 		s.runRedis(s.kv, wire.OpRedisWrite, "hset lapsed new v")
 		s.runRedis(s.kv, wire.OpRedisWrite, "pexpire lapsed 9000000")
 		s.copyChanges()
@@ -233,8 +237,9 @@ func TestSwitchoverToASecondStandbyIsRefused(t *testing.T) {
 		for _, s := range []*standbyScenario{first, second} {
 			go func() { errs <- s.pair.SwitchOver(t.Context(), 1) }()
 		}
-		if results := []error{<-errs, <-errs}; (results[0] == nil) == (results[1] == nil) {
-			t.Fatalf("the switchovers have errors=%v, expected one to succeed", results)
+		results := []error{<-errs, <-errs}
+		if (results[0] == nil) == (results[1] == nil) || errors.Is(errors.Join(results...), backup.ErrRolesChanged) {
+			t.Fatalf("the switchovers have errors=%v, expected one to succeed and the other to change nothing", results)
 		}
 		if first.pair.SwitchOver(t.Context(), 1) != nil {
 			first, second = second, first
@@ -262,8 +267,8 @@ func TestForcedPromotionEndsAnInterruptedSwitchover(t *testing.T) {
 		}
 		s.requireWritable(false, false)
 		loss, err := s.pair.ForcePromotion(t.Context(), 0)
-		if s.requireNoError(err); loss.Cursor != nil {
-			t.Errorf("the former primary reports loss=%v, expected none", loss)
+		if s.requireNoError(err); loss.Cursor != nil || loss.SuccessorID != s.standbyKV.ClusterID() {
+			t.Errorf("the former primary reports loss=%v, expected only the ID of the standby", loss)
 		}
 		s.requireWritable(true, false)
 		s.requireNoError(s.pair.SwitchOver(t.Context(), 1))
