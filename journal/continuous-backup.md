@@ -47,4 +47,9 @@ resolves that time may be absent, since it is acknowledged later.
 ## Measurements
 
 On 4 shared cores, with 8,000 puts/s, the exported lag was 11 to 18 s, which includes the 10 s until the next read reports it. The worker took 4 CPU-seconds and 150 MB for 400,000 changes in 65 MB of files.
-Their restore took 5.6 s and 1 GB of memory. No larger size has been run.
+Their restore took 5.6 s and 1 GB of memory.
+
+Through SeaweedFS with TLS, restores of 1 and 4 million small changes took 12.5 and 41 s, and their exports equalled those of the source. They needed 2.0 and 2.2 GB, because eight log files and
+16 MiB of entries for each part were decoded at once. With one file and 2 MiB, 2 million changes take 850 MB and 18 to 20 s, against 2.0 to 2.2 GB and 20 to 22 s.
+
+A worker whose clock differs from the cluster's by 45 s, in either direction, restores exactly in the simulation. A clock that differs from the S3 service's has not been tried.

@@ -30,6 +30,8 @@ const (
 	effectNumberBytes      = 8
 	partitionHeaderBytes   = 8 + 2
 	effectMemoryTableBytes = 64 << 20
+	// visitBytes fills the steps that a part has in flight twice.
+	visitBytes = 2 * stepsPerPart * stepBytes
 )
 
 // An effectStore has the net effect of a log on each partition, in a temporary directory, since it can exceed the memory.
@@ -191,7 +193,7 @@ func (s *effectStore) updateBaseRows(rows []*wire.BackupRow) (kept []*wire.Backu
 	return kept, nil
 }
 
-// visitEntries passes the rows and records that the log has added in hashRange to visit, about fileBytes at a time.
+// visitEntries passes the rows and records that the log has added in hashRange to visit, about visitBytes at a time.
 func (s *effectStore) visitEntries(ctx context.Context, hashRange *wire.HashRange, visit func(*wire.BackupEntries) error) error {
 	iterator, err := s.db.NewIterWithContext(ctx, &pebble.IterOptions{LowerBound: binary.BigEndian.AppendUint64(nil, hashRange.First)})
 	if err != nil {
@@ -209,7 +211,7 @@ func (s *effectStore) visitEntries(ctx context.Context, hashRange *wire.HashRang
 		if err := effects.addEntry(entries, key[len(prefix)], iterator.Value()); err != nil {
 			return err
 		}
-		if sizeBytes += len(key) + len(iterator.Value()); sizeBytes >= fileBytes {
+		if sizeBytes += len(key) + len(iterator.Value()); sizeBytes >= visitBytes {
 			if err := visit(entries); err != nil {
 				return err
 			}

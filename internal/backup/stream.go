@@ -189,27 +189,31 @@ func (s *stream) parsePositions(index *logIndex) ([]*wire.ChangePosition, error)
 	return cursor.Positions, nil
 }
 
-// readChanges returns the verified changes of index.
-func (s *stream) readChanges(ctx context.Context, index *logIndex, decoder *zstd.Decoder) ([]*wire.LoggedChange, int, error) {
+// readChanges returns the verified, compressed changes of index, or nil if it has none.
+func (s *stream) readChanges(ctx context.Context, index *logIndex) ([]byte, error) {
 	if index.SHA256 == "" {
-		return nil, 0, nil
+		return nil, nil
 	}
 	content, err := readFile(ctx, s.store, index.getChangesName())
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	if actual := computeChecksum(content); actual != index.SHA256 {
-		return nil, 0, newDamageError(s.store, index.getChangesName(), "the file has sha256=%s, expected %.64s", actual, index.SHA256)
+		return nil, newDamageError(s.store, index.getChangesName(), "the file has sha256=%s, expected %.64s", actual, index.SHA256)
 	}
-	var changes []*wire.LoggedChange
+	return content, nil
+}
+
+// decodeChanges takes a result of readChanges.
+func (s *stream) decodeChanges(index *logIndex, content []byte, decoder *zstd.Decoder) (changes []*wire.LoggedChange, err error) {
 	encoded, err := decoder.DecodeAll(content, nil)
 	if err == nil {
 		changes, err = decodeChangeLog(encoded, s.worker.getHashRange())
 	}
 	if err != nil {
-		return nil, 0, newDamageError(s.store, index.getChangesName(), "%v", err)
+		return nil, newDamageError(s.store, index.getChangesName(), "%v", err)
 	}
-	return changes, len(content), nil
+	return changes, nil
 }
 
 // decodeChangeLog returns changes that alias encoded, and whose messages are all present.
@@ -297,19 +301,21 @@ func (s *stream) visitLog(
 	hashCount := countHashes(s.worker.getHashRange()) / float64(last-first+1)
 	for ; first <= last; first += uint64(parallelism) {
 		indexes := make([]*logIndex, min(uint64(parallelism), last-first+1))
-		changes := make([][]*wire.LoggedChange, len(indexes))
+		contents := make([][]byte, len(indexes))
 		err := runConcurrently(ctx, len(indexes), parallelism, func(ctx context.Context, offset int) (err error) {
-			if indexes[offset], err = s.readIndex(ctx, first+uint64(offset)); err != nil {
-				return err
+			if indexes[offset], err = s.readIndex(ctx, first+uint64(offset)); err == nil {
+				contents[offset], err = s.readChanges(ctx, indexes[offset])
 			}
-			var sizeBytes int
-			changes[offset], sizeBytes, err = s.readChanges(ctx, indexes[offset], decoder)
-			progress.AddCounts(Counts{RowCount: int64(len(changes[offset])), StoredBytes: int64(sizeBytes)})
-			progress.finishHashes(hashCount)
 			return err
 		})
+		// Small changes take several times their size once they are decoded, so only one file is.
 		for offset := 0; offset < len(indexes) && err == nil; offset++ {
-			err = visit(indexes[offset], changes[offset])
+			var changes []*wire.LoggedChange
+			if changes, err = s.decodeChanges(indexes[offset], contents[offset], decoder); err == nil {
+				progress.AddCounts(Counts{RowCount: int64(len(changes)), StoredBytes: int64(len(contents[offset]))})
+				progress.finishHashes(hashCount)
+				err = visit(indexes[offset], changes)
+			}
 		}
 		if err != nil {
 			return err
