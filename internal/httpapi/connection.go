@@ -52,6 +52,9 @@ type connection struct {
 	// latestTenant is that of the latest request. isShared is set once there has been another, as on a proxy's connection.
 	latestTenant *quota.Tenant
 	isShared     bool
+	action       inferredAction
+	// overdueCount counts the requests from the one at which shouldRetire has first held.
+	overdueCount int
 }
 
 // getArrivalTime returns when the data read last arrived, if the connection can tell. A process that waits for a CPU sees
@@ -96,12 +99,30 @@ func (e *exchange) unprotectConnection() {
 	}
 }
 
-// shouldRetire counts a request and reports whether its response is the connection's last. Only a
-// response can end a connection without racing with the client's next request.
+// countRequest decides whether the connection must end, or is due to. Only a response can end a connection without racing
+// with the client's next request.
+func (e *exchange) countRequest() {
+	s, c := e.server, e.connection
+	c.requestCount++
+	// Idle connections leave about a quarter, so none has to be closed under its client. Handshakes give way by themselves.
+	if s.connectionCount.Load()-s.handshakeCount.Load() > int64(s.options.MaxConnections*3/4) && !s.limiter.HasSmallTenant(c.stream) {
+		e.isLast = true
+	}
+	if c.overdueCount > 0 || s.shouldRetire(c, e.startedAt) {
+		c.overdueCount++
+	}
+	c.lastRequestAt = e.startedAt
+}
+
+// isRetiring reports whether the response ends a connection that is due.
+func (e *exchange) isRetiring() bool {
+	count := e.connection.overdueCount
+	return count > maxStepCount || count > 0 && !e.mayNeedConnection()
+}
+
+// shouldRetire reports whether c has reached a cap, or is drawn to move to another gateway.
 func (s *Server) shouldRetire(c *connection, now time.Time) bool {
 	sinceLastRequest := now.Sub(c.lastRequestAt)
-	c.lastRequestAt = now
-	c.requestCount++
 	maxAge, maxRequests, ratio := s.options.MaxConnectionAge, s.options.MaxConnectionRequests, 0.0
 	if fleet := s.options.Fleet; fleet != nil {
 		caps := fleet.ConnectionCaps()
@@ -109,9 +130,6 @@ func (s *Server) shouldRetire(c *connection, now time.Time) bool {
 		ratio = fleet.ConcurrencyRatio(now)
 	}
 	switch {
-	case s.connectionCount.Load()-s.handshakeCount.Load() > int64(s.options.MaxConnections*3/4) && !s.limiter.HasSmallTenant(c.stream):
-		// Idle connections leave about a quarter, so none has to be closed under its client. Handshakes give way by themselves.
-		return true
 	case s.accepts.IsDelaying(now):
 		// Its next connection would wait, and add to the others' wait.
 		return false

@@ -110,7 +110,7 @@ func (e *exchange) waitToRefuse() {
 	if e.wasAdmitted {
 		cost += executionCost
 	}
-	if e.isLast {
+	if e.isLast || e.isRetiring() {
 		cost += connectionCost
 	}
 	if e.connection.isShared {

@@ -86,7 +86,7 @@ func (e *exchange) startResponse(output []byte, status int, contentType string, 
 	e.dropRequestBody()
 	e.skipBody()
 	isOldProtocol := !e.request.ProtoAtLeast(1, 1)
-	e.isLast = e.isLast || isOldProtocol && length == unknownLength || e.server.draining.Err() != nil
+	e.isLast = e.isLast || e.isRetiring() || isOldProtocol && length == unknownLength || e.server.draining.Err() != nil
 	switch {
 	case isOldProtocol && !e.isLast:
 		e.addField("Connection", "keep-alive")

@@ -101,6 +101,8 @@ func (e *exchange) dispatch() *problem {
 		return problem
 	}
 	e.dropHeaders()
+	e.tenant = e.server.options.Limiter.GetTenant(e.call.Tenant)
+	e.inferAction()
 	e.openTransfers()
 	e.protectWithinShare()
 	if problem := e.deductAcceptDelay(); problem != nil {

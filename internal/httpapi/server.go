@@ -98,6 +98,8 @@ type Server struct {
 	// refusals and accepts are nil without overload protection.
 	refusals, accepts *quota.Scheduler
 	cpuDelay          delayMeter
+	// patterns maps each *quota.Tenant to its *callPattern.
+	patterns sync.Map
 	// acceptResumedAt is the end of the accept loop's latest wait for a turn. Only that loop uses it.
 	acceptResumedAt time.Time
 	// draining ends at Shutdown.
@@ -143,7 +145,7 @@ func (e *exchange) serveRequest() {
 	defer e.download.release()
 	e.fields = e.fieldBuffer[:0]
 	s.cpuDelay.addSample(e.startedAt, e.startedAt.Sub(c.getReceivedAt()))
-	e.isLast = s.shouldRetire(c, e.startedAt) || e.isLast
+	e.countRequest()
 	if problem := e.dispatch(); problem != nil {
 		e.dropHeaders()
 		e.writeProblem(problem)
@@ -154,7 +156,7 @@ func (e *exchange) serveRequest() {
 		c.isShared = c.isShared || c.latestTenant != nil && c.latestTenant != e.tenant
 		c.latestTenant = e.tenant
 	}
-	if !e.isRefused {
+	if e.recordStep(); !e.isRefused {
 		e.refundOverhead()
 	}
 }
@@ -169,8 +171,9 @@ type exchange struct {
 	// token outlasts the request's headers.
 	token           string
 	isAuthenticated bool
-	// tenant is set once the headers are accepted.
-	tenant *quota.Tenant
+	// tenant is set once the headers are accepted, and pattern then too if they name no action.
+	tenant  *quota.Tenant
+	pattern *callPattern
 
 	query      query
 	headers    writeHeaders
@@ -235,6 +238,7 @@ func (e *exchange) executeCall() (*wire.Response, *problem) {
 	ctx := e.grant.GetContext()
 	isFirstRound := !e.hasExecuted
 	if isFirstRound {
+		e.attributeStep()
 		e.hasExecuted, ctx = true, wire.WithReceivedAt(ctx, e.connection.getReceivedAt())
 	}
 	if len(e.call.Operations) > 1 {

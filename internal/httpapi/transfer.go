@@ -28,10 +28,9 @@ type transfer struct {
 	element *list.Element
 }
 
-// openTransfers sets e.tenant, and charges it for the bodies.
+// openTransfers charges e.tenant for the bodies.
 func (e *exchange) openTransfers() {
 	s, isInProgress := e.server, e.call.ActionInProgress
-	e.tenant = s.options.Limiter.GetTenant(e.call.Tenant)
 	e.upload = transfer{set: &s.uploads, connection: e.connection,
 		charge: quota.Charge{Pool: s.options.Limiter.Requests, Tenant: &e.tenant.Requests, IsInProgress: isInProgress}}
 	e.download = transfer{set: &s.downloads, connection: e.connection,
