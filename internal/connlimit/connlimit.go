@@ -83,6 +83,17 @@ func (l *Limiter) Admit(conn net.Conn) bool {
 	return true
 }
 
+// TryAdmit counts conn if a slot is free, and reports whether it has.
+func (l *Limiter) TryAdmit(conn net.Conn) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isFree := len(l.connections) < l.maxCount
+	if isFree {
+		l.addEvictableLocked(conn)
+	}
+	return isFree
+}
+
 // findDelayEnd returns when the server has last kept conn from authenticating, or zero. Its grace period starts again then.
 func findDelayEnd(conn net.Conn) time.Time {
 	switch wrapper := conn.(type) {

@@ -17,7 +17,7 @@ const (
 // A Share is one user's part of the descriptors.
 type Share struct{ sixteenths, maxCount int }
 
-// The shares of a role add up to at most 13 sixteenths. The maxima of a gateway, with its limiter, keep it
+// The shares of a role add up to at most 14 sixteenths. The maxima of a gateway, with its limiter, keep it
 // under 256 MiB; see journal/gateway-memory.md.
 var (
 	AdminPort     = Share{1, 256}
@@ -28,6 +28,10 @@ var (
 	HTTPRefusals  = Share{1, 512}
 	RedisRefusals = Share{1, 64}
 	RedisPort     = Share{6, math.MaxInt}
+	// HTTPPortAndWaits replaces HTTPPort on a gateway, and adds the connections that wait for a change.
+	HTTPPortAndWaits = Share{6, 2048 + 12_800}
+	// SidecarWaits are those connections on a sidecar, where each has goroutines.
+	SidecarWaits = Share{1, 1024}
 )
 
 // GetCount returns the number of descriptors that the share's user may hold.

@@ -4,16 +4,18 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/quota"
+	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
-	// maxChangeWaiters bounds the reads that wait for a change, each of which has a goroutine. maxWaiterBytes covers that and a
-	// partition's cursor.
-	maxChangeWaiters, maxWaiterBytes = 8192, 12 << 10
+	// maxChangeWaiters bounds the reads that wait for a change, which have no goroutine. Such a read gives back maxWaiterBytes of its
+	// charge, which is all that a partition's cursor needs.
+	maxChangeWaiters, maxWaiterBytes = 16_384, 12 << 10
 	waiterRetryAfter                 = time.Second
 	// A cursor of many partitions is read at this interval, so that each read finds many changes. It backs off while there are none.
 	minPollInterval, maxPollInterval = 100 * time.Millisecond, 250 * time.Millisecond
@@ -21,31 +23,32 @@ const (
 	wakeInterval = 20 * time.Millisecond
 	// minSpreadWait is the wait from which spreadWait shortens it.
 	minSpreadWait = 5 * time.Second
+	// pageCost is the CPU time of a short page, in microseconds. One passes in the time that a request waits for the CPU.
+	pageCost = 100
 )
 
-// changeWaiters counts the waiting reads, and tells them of new routes. The zero value is ready.
+// changeWaiters counts the waiting reads, and wakes those whose partition has moved. The zero value is ready.
 type changeWaiters struct {
 	quota.WaiterSet
-	mutex sync.Mutex
-	// rerouted is closed at the next change of the routes. It is nil while nobody has asked for it.
-	rerouted chan struct{}
+	// atLeaders has a key of type *leaderWait for each wait at a leader.
+	atLeaders sync.Map
 }
 
-func (w *changeWaiters) watchRoutes() <-chan struct{} {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.rerouted == nil {
-		w.rerouted = make(chan struct{})
+type leaderWait struct {
+	hash  uint64
+	route topology.Route
+	wake  func()
+}
+
+func (w *leaderWait) wakeIfRerouted(current *view) {
+	if *current.table.FindRoute(w.hash) != w.route {
+		w.wake()
 	}
-	return w.rerouted
 }
 
-func (w *changeWaiters) announceRoutes() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.rerouted != nil {
-		close(w.rerouted)
-		w.rerouted = nil
+func (w *changeWaiters) announceRoutes(current *view) {
+	for wait := range w.atLeaders.Range {
+		wait.(*leaderWait).wakeIfRerouted(current)
 	}
 }
 
@@ -57,83 +60,110 @@ func spreadWait(wait time.Duration) time.Duration {
 	return wait - rand.N(wait/20)
 }
 
-// waitForChange returns when a read may find a change, and at the latest at waitEnd. round counts the empty pages so far.
-// mayContinue is false if the caller or the gateway is leaving. With a refusal it has not waited.
-func (r *changeRead) waitForChange(ctx context.Context, waitEnd time.Time, round int) (mayContinue bool, refusal *wire.Result) {
-	g := r.gateway
-	if !g.changeWaiters.TryAdd(r.tenant, maxChangeWaiters) {
-		g.countRefusals(r.request.Header.Tenant, causeChangeWaiters, 1)
-		return false, wire.NewRefusal(wire.CodeOverloaded, addJitter(waiterRetryAfter),
-			"the tenant has its share of the waits for changes")
+// waitForChange calls queuePage when a read may find a change, and at the latest at r.waitEnd.
+func (r *changeRead) waitForChange() {
+	if !r.tryStartWait() {
+		r.gateway.countRefusals(r.request.Header.Tenant, causeChangeWaiters, 1)
+		r.waitRefusal = newWaitRefusal("the tenant has its share of the waits for changes")
+		r.queuePage()
+		return
 	}
-	defer g.changeWaiters.Remove(r.tenant)
-	r.requestCharge.Add(-min(r.chargedBytes, maxWaiterBytes))
-	defer r.requestCharge.Add(min(r.chargedBytes, maxWaiterBytes))
-	if len(r.cursor.PartitionKey) == 0 {
-		return r.sleep(ctx, min(computeBackoff(round, minPollInterval, maxPollInterval), time.Until(waitEnd)), nil, nil), nil
+	r.hasWaited = true
+	switch {
+	case len(r.cursor.PartitionKey) == 0:
+		r.sleep(computeBackoff(r.emptyPageCount, minPollInterval, maxPollInterval), r.queuePage)
+	case r.emptyPageCount > 1:
+		r.sleep(computeBackoff(r.emptyPageCount-2, wakeInterval, maxPollInterval), r.waitAtLeader)
+	default:
+		r.waitAtLeader()
 	}
-	if round > 1 && !r.sleep(ctx, min(computeBackoff(round-2, wakeInterval, maxPollInterval), time.Until(waitEnd)), nil, nil) {
-		return false, nil
-	}
-	return r.waitAtLeader(ctx, waitEnd)
 }
 
-// waitAtLeader is waitForChange for one partition. It also returns when the partition has another leader or shard.
-func (r *changeRead) waitAtLeader(ctx context.Context, waitEnd time.Time) (mayContinue bool, refusal *wire.Result) {
-	g, position := r.gateway, r.cursor.Positions[0]
-	rerouted, current := g.changeWaiters.watchRoutes(), g.view.Load()
-	route := *current.table.FindRoute(position.First)
-	nodeIndex := current.findNode(route.LeaderNodeID)
-	if nodeIndex == noNode {
-		return true, nil
+// tryStartWait reports whether the read is among the gateway's waiters, which it then is until endWait.
+func (r *changeRead) tryStartWait() bool {
+	if !r.isWaiter && r.gateway.changeWaiters.TryAdd(r.tenant, maxChangeWaiters) {
+		r.isWaiter = true
+		r.requestCharge.Add(-min(r.chargedBytes, maxWaiterBytes))
 	}
-	answered := make(chan struct{})
-	var response wire.AdminResponse
+	return r.isWaiter
+}
+
+func (r *changeRead) endWait() {
+	if r.isWaiter {
+		r.isWaiter = false
+		r.requestCharge.Add(min(r.chargedBytes, maxWaiterBytes))
+		r.gateway.changeWaiters.Remove(r.tenant)
+	}
+}
+
+func newWaitRefusal(message string) *wire.Result {
+	return wire.NewRefusal(wire.CodeOverloaded, addJitter(waiterRetryAfter), message)
+}
+
+// waitAtLeader is waitForChange for one partition. It also ends when the partition has another leader or shard.
+func (r *changeRead) waitAtLeader() {
+	g, position, current := r.gateway, r.cursor.Positions[0], r.gateway.view.Load()
+	wait := &leaderWait{hash: position.First, route: *current.table.FindRoute(position.First)}
+	nodeIndex := current.findNode(wait.route.LeaderNodeID)
+	if nodeIndex == noNode {
+		r.queuePage()
+		return
+	}
 	request := &wire.WaitForChangeRequest{
 		NamespaceId: r.cursor.NamespaceID, Hash: position.First, Version: position.Version,
-		WaitMs: uint32(max(time.Until(waitEnd).Milliseconds(), 0)) + 1,
+		WaitMs: uint32(max(time.Until(r.waitEnd).Milliseconds(), 0)) + 1,
 	}
+	var isNodeFull atomic.Bool
+	ctx, wake := context.WithDeadline(r.ctx, r.waitEnd)
 	pending, err := current.nodes[nodeIndex].channel.Start(wire.Method_METHOD_WAIT_FOR_CHANGE, request, func(payload []byte, _ error) {
 		// After any failure the read finds the leader.
-		_ = response.UnmarshalVT(payload)
-		close(answered)
+		var response wire.AdminResponse
+		isNodeFull.Store(response.UnmarshalVT(payload) == nil && response.Code == wire.CodeOverloaded)
+		wake()
 	})
 	if err != nil {
-		return true, nil
+		wake()
 	}
-	defer pending.Cancel()
-	for r.sleep(ctx, time.Until(waitEnd), answered, rerouted) {
-		select {
-		case <-answered:
-			if response.Code == wire.CodeOverloaded {
-				return false, wire.NewRefusal(wire.CodeOverloaded, addJitter(waiterRetryAfter),
-					"the storage node has its limit of waits for changes")
-			}
-			return true, nil
-		default:
+	wait.wake = wake
+	g.changeWaiters.atLeaders.Store(wait, nil)
+	wait.wakeIfRerouted(g.view.Load())
+	context.AfterFunc(ctx, func() {
+		g.changeWaiters.atLeaders.Delete(wait)
+		if pending.Cancel(); isNodeFull.Load() {
+			r.waitRefusal = newWaitRefusal("the storage node has its limit of waits for changes")
 		}
-		if rerouted = g.changeWaiters.watchRoutes(); *g.view.Load().table.FindRoute(position.First) != route ||
-			!time.Now().Before(waitEnd) {
-			return true, nil
-		}
-	}
-	return false, nil
+		r.queuePage()
+	})
 }
 
-// sleep returns true after duration, or once answered or rerouted is closed. Both may be nil. It returns false if the read must end.
-func (r *changeRead) sleep(ctx context.Context, duration time.Duration, answered, rerouted <-chan struct{}) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-answered:
-	case <-rerouted:
-	case <-ctx.Done():
-		return false
-	case <-r.interrupted:
-		return false
-	case <-r.gateway.ctx.Done():
-		return false
+// sleep calls resume after duration, or earlier if the wait ends.
+func (r *changeRead) sleep(duration time.Duration, resume func()) {
+	ctx, cancel := context.WithTimeout(r.ctx, min(duration, time.Until(r.waitEnd)))
+	context.AfterFunc(ctx, func() {
+		cancel()
+		resume()
+	})
+}
+
+// queuePage calls servePage in the tenant's turn, so that thousands of viewers that arrive or wake together delay no other request.
+// A turn may take the rest of the read's wait, because waiting costs less than a refusal and its retry.
+func (r *changeRead) queuePage() {
+	pages, now := r.gateway.changePages, time.Now()
+	timeout := r.request.Header.Timeout() + max(r.waitEnd.Sub(now), 0)
+	resume := func(mayStart bool) {
+		if r.endWait(); mayStart {
+			r.runStep(r.servePage)
+			return
+		}
+		r.gateway.countRefusals(r.request.Header.Tenant, causeChangeWaiters, 1)
+		r.fail(newWaitRefusal("the tenant has its share of the reads of changes"))
 	}
-	return true
+	switch {
+	case pages.TryStart(now, r.tenant, pageCost):
+		resume(true)
+	case pages.PredictWait(now, r.tenant, r.hasWaited) > quota.ComputeAcceptedWait(timeout) || !r.tryStartWait():
+		resume(false)
+	default:
+		pages.Enqueue(quota.Work{Tenant: r.tenant, Cost: pageCost, IsInProgress: r.hasWaited, MaxWait: quota.ComputeMaxWait(timeout)}, resume)
+	}
 }

@@ -22,19 +22,27 @@ const (
 	changeReadBytes, cursorExpansionFactor = 8 << 10, 16
 )
 
-// A changeRead is one wire.ReadChangesRequest in progress.
+// A changeRead is one wire.ReadChangesRequest in progress. Its steps follow each other, and it has a goroutine only during a step.
 type changeRead struct {
 	gateway *Gateway
 	request *wire.ReadChangesRequest
 	tenant  *quota.Tenant
+	// validity cancels the read. ctx also ends when its wait must, because the caller or the gateway is leaving.
+	validity, ctx context.Context
+	reply         func(*wire.ReadChangesResponse)
 	// resultCharge covers the page.
-	resultCharge *quota.Charge
+	resultCharge quota.Charge
 	// requestCharge covers the read while it is not among the gateway's waiters, which have a limit of their own.
 	requestCharge quota.Charge
 	chargedBytes  int
-	// interrupted ends the wait early. It may be nil.
-	interrupted <-chan struct{}
-	cursor      *wire.ChangeCursor
+	isWaiter      bool
+	waitEnd       time.Time
+	// hasWaited gives the page of a viewer that has started precedence over those of new ones.
+	hasWaited bool
+	// waitRefusal answers an empty page if there has been no room to wait.
+	waitRefusal    *wire.Result
+	emptyPageCount int
+	cursor         *wire.ChangeCursor
 }
 
 func (g *Gateway) handleReadChanges(call *transport.Call) {
@@ -52,43 +60,19 @@ func (g *Gateway) handleReadChanges(call *transport.Call) {
 		fail(failure)
 		return
 	}
-	tenant := g.limiter.GetTenant(request.Header.Tenant)
-	results := &quota.Charge{Pool: g.limiter.Responses, Tenant: &tenant.Responses, Peer: call.AssignTenant(&tenant.Responses)}
-	read, refusal := g.newChangeRead(request, results, call.Draining())
-	if refusal != nil {
-		fail(refusal)
-		return
-	}
-	isStarted := g.startGoroutine(func() {
-		defer read.requestCharge.Release()
-		if call.Grant != nil && g.CheckPolicy() != nil {
-			fail(newOutdatedPolicyRefusal())
-			return
-		}
-		response := read.run(call.Grant.GetContext())
-		call.SetReservedBytes(results.Size())
+	read := g.newChangeRead(call.Grant.GetContext(), request)
+	read.resultCharge.Peer = call.AssignTenant(&read.tenant.Responses)
+	read.start(call.GetDrainContext(), call.Grant != nil, func(response *wire.ReadChangesResponse) {
+		call.SetReservedBytes(read.resultCharge.Size())
 		call.Reply(response)
-		results.Release()
 	})
-	if !isStarted {
-		read.requestCharge.Release()
-		fail(wire.NewRefusal(wire.CodeUnavailable, unavailableRetryAfter, "the gateway shut down"))
-	}
 }
 
-// ReadChanges serves request for a caller in this process, who accounts for the memory of the response. The end of
-// interrupted ends its wait early.
-func (g *Gateway) ReadChanges(
-	ctx context.Context, request *wire.ReadChangesRequest, interrupted <-chan struct{},
-) *wire.ReadChangesResponse {
-	results := &quota.Charge{Pool: g.limiter.Responses, Tenant: &g.limiter.GetTenant(request.Header.Tenant).Responses}
-	defer results.Release()
-	read, refusal := g.newChangeRead(request, results, interrupted)
-	if refusal != nil {
-		return g.newChangeFailure(refusal)
-	}
-	defer read.requestCharge.Release()
-	return read.run(ctx)
+// StartChangeRead implements httpapi.ChangeReader. The caller accounts for the memory of the response.
+func (g *Gateway) StartChangeRead(
+	ctx, interruption context.Context, request *wire.ReadChangesRequest, reply func(*wire.ReadChangesResponse),
+) {
+	g.newChangeRead(ctx, request).start(interruption, false, reply)
 }
 
 func (g *Gateway) newChangeFailure(failure *wire.Result) *wire.ReadChangesResponse {
@@ -97,54 +81,75 @@ func (g *Gateway) newChangeFailure(failure *wire.Result) *wire.ReadChangesRespon
 	return &wire.ReadChangesResponse{Failure: failure, Load: load}
 }
 
-// newChangeRead returns a refusal, or a read whose requestCharge the caller must release.
-func (g *Gateway) newChangeRead(
-	request *wire.ReadChangesRequest, resultCharge *quota.Charge, interrupted <-chan struct{},
-) (*changeRead, *wire.Result) {
+func (g *Gateway) newChangeRead(validity context.Context, request *wire.ReadChangesRequest) *changeRead {
 	tenant := g.limiter.GetTenant(request.Header.Tenant)
-	read := &changeRead{
-		gateway: g, request: request, tenant: tenant, resultCharge: resultCharge, interrupted: interrupted,
+	return &changeRead{
+		gateway: g, request: request, tenant: tenant, validity: validity,
+		resultCharge:  quota.Charge{Pool: g.limiter.Responses, Tenant: &tenant.Responses},
 		requestCharge: quota.Charge{Pool: g.limiter.Requests, Tenant: &tenant.Requests},
+		chargedBytes:  changeReadBytes + cursorExpansionFactor*min(len(request.Cursor), wire.MaxChangeCursorBytes),
 	}
-	read.chargedBytes = changeReadBytes + cursorExpansionFactor*min(len(request.Cursor), wire.MaxChangeCursorBytes)
-	if !read.requestCharge.TryAdd(read.chargedBytes) {
-		return nil, g.refuseForMemory(request.Header.Tenant, "requests", 1)
-	}
-	return read, nil
 }
 
-// run returns the first page that has a change or is behind, or else the last one within the wait.
-func (r *changeRead) run(ctx context.Context) *wire.ReadChangesResponse {
+// start calls reply once: with the first page that has a change or is behind, or else with the last one within the wait.
+func (r *changeRead) start(interruption context.Context, checksPolicy bool, reply func(*wire.ReadChangesResponse)) {
 	g := r.gateway
-	if failure := r.resolveCursor(ctx); failure != nil {
-		return g.newChangeFailure(failure)
+	if !r.requestCharge.TryAdd(r.chargedBytes) {
+		reply(g.newChangeFailure(g.refuseForMemory(r.request.Header.Tenant, "requests", 1)))
+		return
 	}
-	wait := r.request.GetWait()
-	if r.request.Cursor == "" || r.cursor.IsBehind {
-		wait = 0
+	ctx, cancel := context.WithCancel(interruption)
+	stopValidity, stopGateway := context.AfterFunc(r.validity, cancel), context.AfterFunc(g.ctx, cancel)
+	r.ctx = ctx
+	r.waitEnd = time.Now().Add(spreadWait(r.request.GetWait()))
+	r.reply = func(response *wire.ReadChangesResponse) {
+		stopValidity()
+		stopGateway()
+		cancel()
+		reply(response)
+		r.resultCharge.Release()
+		r.requestCharge.Release()
 	}
-	waitEnd := time.Now().Add(spreadWait(wait))
-	for round := 0; ; round++ {
-		var refusal *wire.Result
-		mayContinue := false
-		if wait > 0 {
-			mayContinue, refusal = r.waitForChange(ctx, waitEnd, round)
+	r.runStep(func() {
+		if checksPolicy && g.CheckPolicy() != nil {
+			r.fail(newOutdatedPolicyRefusal())
+		} else if failure := r.resolveCursor(r.validity); failure != nil {
+			r.fail(failure)
+		} else if r.request.WaitMs == 0 || r.request.Cursor == "" || r.cursor.IsBehind {
+			r.queuePage()
+		} else {
+			r.waitForChange()
 		}
-		response := r.readPage(ctx)
-		switch {
-		case response.Failure != nil || len(response.Changes) > 0 || !response.IsCaughtUp:
-		case refusal != nil:
-			// The caller would otherwise poll without a pause.
-			return g.newChangeFailure(refusal)
-		case mayContinue && time.Now().Before(waitEnd):
-			r.resultCharge.Release()
-			continue
-		}
-		if response.Failure == nil {
-			response.NextCursor = r.cursor.Encode()
-		}
-		return response
+	})
+}
+
+func (r *changeRead) fail(failure *wire.Result) { r.reply(r.gateway.newChangeFailure(failure)) }
+
+// runStep runs step on a goroutine, or ends the read if the gateway has shut down.
+func (r *changeRead) runStep(step func()) {
+	if !r.gateway.startGoroutine(step) {
+		r.fail(wire.NewRefusal(wire.CodeUnavailable, unavailableRetryAfter, "the gateway shut down"))
 	}
+}
+
+// servePage reads a page, and replies with it or waits again.
+func (r *changeRead) servePage() {
+	response := r.readPage(r.validity)
+	switch {
+	case response.Failure != nil || len(response.Changes) > 0 || !response.IsCaughtUp:
+	case r.waitRefusal != nil:
+		// The caller would otherwise poll without a pause.
+		response = r.gateway.newChangeFailure(r.waitRefusal)
+	case r.hasWaited && r.ctx.Err() == nil && time.Now().Before(r.waitEnd):
+		r.resultCharge.Release()
+		r.emptyPageCount++
+		r.waitForChange()
+		return
+	}
+	if response.Failure == nil {
+		response.NextCursor = r.cursor.Encode()
+	}
+	r.reply(response)
 }
 
 // resolveCursor sets r.cursor. Without a cursor in the request, its positions have version 0.
@@ -252,7 +257,7 @@ func (r *changeRead) execute(ctx context.Context, operations []*wire.Operation) 
 		MinGeneration: header.MinGeneration, TimeoutUs: header.TimeoutUs, TraceParent: header.TraceParent,
 		Priority: changeReadPriority, MaxResponseBytes: wire.ChangePageBytes, Operations: operations,
 	}
-	held := resources{tenant: r.tenant, resultCharge: r.resultCharge}
+	held := resources{tenant: r.tenant, resultCharge: &r.resultCharge}
 	if r.cursor != nil {
 		held.changeNamespaceID = r.cursor.NamespaceID
 	}

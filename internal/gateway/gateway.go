@@ -101,6 +101,7 @@ type Gateway struct {
 	parked        quota.Destination
 	stateChecks   singleflight.Group
 	changeWaiters changeWaiters
+	changePages   *quota.Scheduler
 
 	// ctx ends at Close, and announcement at Withdraw or Close.
 	ctx              context.Context
@@ -151,6 +152,7 @@ func New(config Config) (*Gateway, error) {
 		executions:        map[*execution]struct{}{},
 	}
 	g.largeReads = limits.NewLargeReadScheduler(g.admission.GetSmallRequestDelay)
+	g.changePages = quota.NewScheduler(quota.NewOverheadResource(pageCost, g.GetQueueDelay))
 	g.seedChannels = transport.NewPool(transport.ChannelOptions{Network: config.Network, OnSilence: g.handleSilence})
 	g.silenceDetected = make(chan struct{}, 1)
 	g.startedAt, g.hotPartitions.policy = time.Now(), config.Reads.HotPartitions
@@ -345,7 +347,7 @@ func (g *Gateway) rerouteOnViewChange() {
 		case <-g.ctx.Done():
 			return
 		case <-g.viewChanged:
-			g.changeWaiters.announceRoutes()
+			g.changeWaiters.announceRoutes(g.view.Load())
 			for _, execution := range g.listExecutions() {
 				execution.reconcileAttempts()
 			}

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"net/http"
 	"time"
 	"unicode/utf8"
 
@@ -10,17 +9,15 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-const (
-	// maxChangeCursorBytes leaves a request's headers room for a partition key and a token.
-	maxChangeCursorBytes = connlimit.MaxHeaderBytes * 3 / 4
-	// waitingConnectionDivisor gives the part of MaxConnections in which requests may wait for a change.
-	waitingConnectionDivisor = 2
-	waitRetryAfter           = time.Second
-)
+// maxChangeCursorBytes leaves a request's headers room for a partition key and a token.
+const maxChangeCursorBytes = connlimit.MaxHeaderBytes * 3 / 4
 
-// A ChangeReader serves the change feed. The end of interrupted ends a read's wait early.
+var waiterShareRefusal = wire.NewRefusal(wire.CodeOverloaded, time.Second, "the tenant has its share of the connections that wait for changes")
+
+// A ChangeReader serves the change feed. It calls reply once, which does not block. The end of ctx cancels a read, and that of
+// interruption ends its wait early.
 type ChangeReader interface {
-	ReadChanges(ctx context.Context, request *wire.ReadChangesRequest, interrupted <-chan struct{}) *wire.ReadChangesResponse
+	StartChangeRead(ctx, interruption context.Context, request *wire.ReadChangesRequest, reply func(*wire.ReadChangesResponse))
 }
 
 var changesResource = resource{
@@ -40,9 +37,48 @@ func (e *exchange) serveChanges() *problem {
 	if request.Cursor, problem = e.selectWorkerShare(request.Cursor); problem != nil {
 		return problem
 	}
-	response, problem := e.readChanges(request)
-	if problem != nil {
+	return e.readChanges(request)
+}
+
+// readChanges does not wait if the tenant has its share of the suspended requests.
+func (e *exchange) readChanges(request *wire.ReadChangesRequest) *problem {
+	if problem := e.checkCall(); problem != nil {
 		return problem
+	}
+	if !e.protectConnection() {
+		return newResultProblem(connectionShareRefusal, nil)
+	}
+	defer e.unprotectConnection()
+	e.hasExecuted = true
+	startRead := func(reply func(*wire.ReadChangesResponse)) {
+		e.server.options.Changes.StartChangeRead(e.grant.GetContext(), e.server.draining, request, reply)
+	}
+	if e.trySuspend(func(resume func(func() *problem)) {
+		startRead(func(response *wire.ReadChangesResponse) {
+			resume(func() *problem { return e.writeChanges(response, false) })
+		})
+	}) {
+		return nil
+	}
+	hasWait := request.WaitMs > 0 && request.Cursor != ""
+	request.WaitMs = 0
+	e.isLast = e.isLast || hasWait
+	responses := make(chan *wire.ReadChangesResponse, 1)
+	startRead(func(response *wire.ReadChangesResponse) { responses <- response })
+	return e.writeChanges(<-responses, hasWait)
+}
+
+// writeChanges refuses an empty page if isWaitRefused is set, so that the client does not poll without a pause.
+func (e *exchange) writeChanges(response *wire.ReadChangesResponse, isWaitRefused bool) *problem {
+	e.wasAdmitted = response.Failure == nil
+	if problem := e.checkToken(); problem != nil {
+		return problem
+	}
+	if response.Failure != nil {
+		return newResultProblem(response.Failure, nil)
+	}
+	if isWaitRefused && len(response.Changes) == 0 && response.IsCaughtUp {
+		return newResultProblem(waiterShareRefusal, nil)
 	}
 	nextCursor, problem := e.selectWorkerShare(response.NextCursor)
 	if problem != nil {
@@ -115,44 +151,6 @@ func (e *exchange) selectWorkerShare(cursor string) (string, *problem) {
 		return "", newInvalidArgument("%v", err)
 	}
 	return cursor, nil
-}
-
-// readChanges does not wait if too many connections do, because those could not serve other requests. It then refuses an
-// empty page, so that the client does not poll without a pause.
-func (e *exchange) readChanges(request *wire.ReadChangesRequest) (*wire.ReadChangesResponse, *problem) {
-	s := e.server
-	if problem := e.checkCall(); problem != nil {
-		return nil, problem
-	}
-	if !e.protectConnection() {
-		return nil, newResultProblem(connectionShareRefusal, nil)
-	}
-	defer e.unprotectConnection()
-	isWaitRefused := false
-	if request.WaitMs > 0 && request.Cursor != "" {
-		if isWaitRefused = !s.changeWaiters.TryAdd(e.tenant, s.options.MaxConnections/waitingConnectionDivisor); isWaitRefused {
-			request.WaitMs = 0
-			e.isLast = true
-		} else {
-			defer s.changeWaiters.Remove(e.tenant)
-		}
-	}
-	e.hasExecuted = true
-	response := s.options.Changes.ReadChanges(e.grant.GetContext(), request, s.draining.Done())
-	e.wasAdmitted = response.Failure == nil
-	if problem := e.checkToken(); problem != nil {
-		return nil, problem
-	}
-	switch {
-	case response.Failure != nil:
-		return nil, newResultProblem(response.Failure, nil)
-	case isWaitRefused && len(response.Changes) == 0 && response.IsCaughtUp:
-		refusal := newProblem(http.StatusTooManyRequests, wire.CodeOverloaded.Name(),
-			"the tenant has its share of the connections that wait for changes")
-		refusal.RetryAfterMs = waitRetryAfter.Milliseconds()
-		return nil, refusal
-	}
-	return response, nil
 }
 
 func (w *jsonWriter) writeChange(change *wire.Change) {

@@ -104,8 +104,8 @@ func (e *exchange) unprotectConnection() {
 func (e *exchange) countRequest() {
 	s, c := e.server, e.connection
 	c.requestCount++
-	// Idle connections leave about a quarter, so none has to be closed under its client. Handshakes give way by themselves.
-	if s.connectionCount.Load()-s.handshakeCount.Load() > int64(s.options.MaxConnections*3/4) && !s.limiter.HasSmallTenant(c.stream) {
+	// Idle connections leave about a quarter, so none has to be closed under its client.
+	if s.connectionCount.Load()-s.inactiveCount.Load() > int64(s.options.MaxConnections*3/4) && !s.limiter.HasSmallTenant(c.stream) {
 		e.isLast = true
 	}
 	if c.overdueCount > 0 || s.shouldRetire(c, e.startedAt) {

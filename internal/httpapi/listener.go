@@ -39,7 +39,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		isAdmitted := s.limiter.Admit(stream)
 		s.addConnection(c)
 		if isAdmitted {
-			go s.serveConnection(c)
+			go s.serveConnection(c, func() *exchange { return s.serveFirstRequest(c) })
 			continue
 		}
 		refusalSlots <- struct{}{}

@@ -26,10 +26,8 @@ const (
 	creditRatio = 10
 	// These costs pass in the time that one request waits for the CPU. A refusal that waits delays only its own tenant. A
 	// connection has no tenant until it is accepted, so it waits only when accepting would harm the others more.
-	refusalWindow = 50
-	acceptWindow  = 200
-	// maxDelaySample sets the lowest rate, which is that of a server that is busy for other reasons.
-	maxDelaySample   = 8 * time.Millisecond
+	refusalWindow    = 50
+	acceptWindow     = 200
 	delaySampleCount = 16
 )
 
@@ -42,7 +40,7 @@ type delayMeter struct{ meanNanos, sampledAtNanos atomic.Int64 }
 
 func (m *delayMeter) addSample(now time.Time, delay time.Duration) {
 	mean := m.getMean(now)
-	m.meanNanos.Store(int64(mean + (min(max(delay, 0), maxDelaySample)-mean)/delaySampleCount))
+	m.meanNanos.Store(int64(mean + (min(max(delay, 0), quota.MaxOverheadDelay)-mean)/delaySampleCount))
 	m.sampledAtNanos.Store(monotonic.ConvertToNanos(now))
 }
 
@@ -56,7 +54,7 @@ func (m *delayMeter) getMean(now time.Time) time.Duration {
 func (s *Server) getCPUDelay(now time.Time) time.Duration {
 	delay := s.cpuDelay.getMean(now)
 	if fleet := s.options.Fleet; fleet != nil {
-		delay = max(delay, min(fleet.GetQueueDelay(now), maxDelaySample))
+		delay = max(delay, fleet.GetQueueDelay(now))
 	}
 	return delay
 }

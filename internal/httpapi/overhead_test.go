@@ -273,7 +273,7 @@ type busyFleet struct {
 }
 
 func (f *busyFleet) GetQueueDelay(now time.Time) time.Duration {
-	return min(max(f.busyUntil.Sub(now), 0), maxDelaySample)
+	return min(max(f.busyUntil.Sub(now), 0), quota.MaxOverheadDelay)
 }
 
 func TestBurstOnABusyGatewayIsRefusedAtOnce(t *testing.T) {

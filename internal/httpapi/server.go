@@ -59,6 +59,8 @@ type Options struct {
 	// replaces the oldest without an authenticated request or beyond its tenant's share, or else gets 429. Above
 	// three quarters of it, every response to a tenant with many connections closes its own.
 	MaxConnections int
+	// MaxWaitingReads (default 12,800, or less with few file descriptors) bounds the further connections that wait for a change.
+	MaxWaitingReads int
 	// HeaderTimeout (default 10 s) bounds the receipt of a request's headers.
 	HeaderTimeout time.Duration
 	// TransferTimeout (default 30 s) bounds the receipt of a whole request, and the sending of a response.
@@ -86,11 +88,11 @@ type Server struct {
 	executor Executor
 	options  Options
 	limiter  *connlimit.Limiter
-	// handshakeCount is the part of connectionCount that has TLS and has sent no request yet.
-	handshakeCount     atomic.Int64
+	// inactiveCount is the part of connectionCount that is suspended, or that has TLS and gives way until its first request.
+	inactiveCount      atomic.Int64
 	connectionCount    atomic.Int64
 	uploads, downloads transferSet
-	changeWaiters      quota.WaiterSet
+	waiters            quota.WaiterSet
 	mutex              sync.Mutex
 	connections        map[*connection]struct{}
 	// removed wakes Shutdown.
@@ -112,6 +114,7 @@ func NewServer(executor Executor, options Options) *Server {
 	options.MaxConnectionAge = cmp.Or(options.MaxConnectionAge, 20*time.Second)
 	options.MaxConnectionRequests = cmp.Or(options.MaxConnectionRequests, 10_000)
 	options.MaxConnections = cmp.Or(options.MaxConnections, fdlimit.HTTPPort.GetCount())
+	options.MaxWaitingReads = cmp.Or(options.MaxWaitingReads, fdlimit.HTTPPortAndWaits.GetCount()-fdlimit.HTTPPort.GetCount())
 	options.HeaderTimeout = cmp.Or(options.HeaderTimeout, 10*time.Second)
 	options.TransferTimeout = cmp.Or(options.TransferTimeout, 30*time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
@@ -131,24 +134,38 @@ func NewServer(executor Executor, options Options) *Server {
 	return s
 }
 
-// serveRequest reads a request and answers it.
-func (e *exchange) serveRequest() {
-	s, c := e.server, e.connection
+// serveRequest reads a request, and answers or suspends it.
+func (s *Server) serveRequest(c *connection) *exchange {
+	e := &exchange{server: s, connection: c, startedAt: time.Now()}
 	if problem := e.readRequest(); e.request == nil {
 		e.isLast = true
 		if e.isBroken = problem == nil; !e.isBroken {
 			e.sendBytes(formatLastResponse(problem))
 		}
-		return
+		return e
 	}
-	defer e.upload.release()
-	defer e.download.release()
 	e.fields = e.fieldBuffer[:0]
 	s.cpuDelay.addSample(e.startedAt, e.startedAt.Sub(c.getReceivedAt()))
 	e.countRequest()
-	if problem := e.dispatch(); problem != nil {
+	e.finishRequest(e.dispatch)
+	return e
+}
+
+// finishRequest runs respond, and answers with its problem if it has one.
+func (e *exchange) finishRequest(respond func() *problem) {
+	s, c := e.server, e.connection
+	defer func() {
+		if e.startWait == nil {
+			e.upload.release()
+			e.download.release()
+		}
+	}()
+	if problem := respond(); problem != nil {
 		e.dropHeaders()
 		e.writeProblem(problem)
+	}
+	if e.startWait != nil {
+		return
 	}
 	c.headerCharge = quota.Charge{Pool: s.options.Limiter.Requests}
 	if e.tenant != nil {
@@ -175,9 +192,10 @@ type exchange struct {
 	tenant  *quota.Tenant
 	pattern *callPattern
 
-	query      query
-	headers    writeHeaders
-	isBodyRead bool
+	query       query
+	headers     writeHeaders
+	headerBytes int
+	isBodyRead  bool
 	// awaitsContinue means that the client sends its body only after a 100 response.
 	awaitsContinue bool
 	// hasActionID means that the client has named an action, and isRefused that the response serves nothing.
@@ -185,6 +203,8 @@ type exchange struct {
 	// hasExecuted is set by the first of a scan's rounds, the only one that has waited in a queue.
 	hasExecuted bool
 	wasAdmitted bool
+	// startWait is set from trySuspend until suspend.
+	startWait func(resume func(respond func() *problem))
 
 	responseHead
 	fieldBuffer [64]byte

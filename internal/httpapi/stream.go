@@ -60,38 +60,56 @@ func (c *connection) checkHeaderLimits() error {
 	return nil
 }
 
-// serveConnection serves the requests of c one at a time, and closes it.
-func (s *Server) serveConnection(c *connection) {
-	c.reader = readerPool.Get().(*bufio.Reader)
-	c.reader.Reset(c)
+// serveConnection serves the requests of c one at a time, and closes it unless a request is suspended. serveFirst returns
+// the exchange that it has served, or nil.
+func (s *Server) serveConnection(c *connection, serveFirst func() *exchange) {
+	if c.reader == nil {
+		c.reader = readerPool.Get().(*bufio.Reader)
+		c.reader.Reset(c)
+	}
+	var e *exchange
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.options.Logger.Error("an HTTP request has panicked", "cause", cause, "stack", string(debug.Stack()))
+		} else if e != nil && e.startWait != nil {
+			e.suspend()
+			return
 		}
 		c.headerCharge.Release()
-		c.reader.Reset(nil)
-		readerPool.Put(c.reader)
+		c.releaseReader()
 		s.removeConnection(c)
 	}()
-	for hasRequest := s.waitForFirstRequest(c); hasRequest; hasRequest = c.waitForRequest(idleTimeout) {
-		e := &exchange{server: s, connection: c, startedAt: time.Now()}
-		e.serveRequest()
+	for e = serveFirst(); e != nil && e.startWait == nil; e = s.serveRequest(c) {
 		if e.isLast {
 			e.discardInput()
 			return
 		}
+		e = nil // An idle connection must not keep its latest request in memory.
 		c.headers.Reset()
 		// Shutdown closes the connection if it finds it idle, and otherwise this finds the shutdown.
-		if c.state.Store(stateIdle); s.draining.Err() != nil {
+		if c.state.Store(stateIdle); s.draining.Err() != nil || !c.waitForRequest(idleTimeout) {
 			return
 		}
 	}
 }
 
+func (c *connection) releaseReader() {
+	c.reader.Reset(nil)
+	readerPool.Put(c.reader)
+	c.reader = nil
+}
+
+func (s *Server) serveFirstRequest(c *connection) *exchange {
+	if !s.waitForFirstRequest(c) {
+		return nil
+	}
+	return s.serveRequest(c)
+}
+
 func (s *Server) waitForFirstRequest(c *connection) bool {
 	if _, isSecure := c.stream.(securedConn); isSecure {
-		s.handshakeCount.Add(1)
-		defer s.handshakeCount.Add(-1)
+		s.inactiveCount.Add(1)
+		defer s.inactiveCount.Add(-1)
 	}
 	return c.waitForRequest(s.options.HeaderTimeout)
 }
@@ -117,7 +135,7 @@ func (e *exchange) readRequest() *problem {
 	c, options := e.connection, &e.server.options
 	_ = c.SetDeadline(e.startedAt.Add(options.HeaderTimeout))
 	request, err := http.ReadRequest(c.reader)
-	if err == nil {
+	if e.headerBytes = c.headers.GetSizeBytes(); err == nil {
 		err = c.headers.StartHandler(request)
 	} else {
 		err = cmp.Or(c.readErr, err)
@@ -191,7 +209,7 @@ func (e *exchange) skipBody() {
 // that is still sending would lose the response.
 func (e *exchange) discardInput() {
 	c := e.connection
-	if e.isBroken || e.isBodyRead && c.reader.Buffered() == 0 {
+	if e.isBroken || e.isInputConsumed() {
 		return
 	}
 	if stream, ok := c.stream.(interface{ CloseWrite() error }); ok {

@@ -16,6 +16,7 @@ import (
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/admin"
 	"github.com/kiwave/kvgate/internal/adminclient"
+	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/httpapi"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/redis/resp"
@@ -121,6 +122,7 @@ func (s *Sidecar) startHTTP(config SidecarConfig) error {
 		options.AuthenticateToken = config.Passwords.AuthenticateToken
 	}
 	options.Changes = s.upstream
+	options.MaxWaitingReads = fdlimit.SidecarWaits.GetCount()
 	s.httpServer, s.httpAddress = httpapi.NewServer(s.upstream, options), address
 	listener = addTLS(transport.AddTimestamps(listener), s.credentials.NewServerTLS(), s.httpServer.GetHandshakeScheduler())
 	s.startServing(s.httpServer.Serve, listener)

@@ -12,6 +12,8 @@ const (
 	OverheadBurst = 16_000
 	// maxOverheadPerCPU is the highest rate, at which the accept loops still drain the kernel's queues.
 	maxOverheadPerCPU = 500_000
+	// MaxOverheadDelay sets the lowest rate, which is that of a server that is busy for other reasons.
+	MaxOverheadDelay = 8 * time.Millisecond
 )
 
 // NewOverheadResource returns a resource of which window passes in the time that one request waits for the CPU, so that
@@ -22,7 +24,7 @@ func NewOverheadResource(window float64, getCPUDelay func(now time.Time) time.Du
 		if getCPUDelay == nil {
 			return maxRate
 		}
-		return min(window/getCPUDelay(now).Seconds(), maxRate)
+		return min(window/min(getCPUDelay(now), MaxOverheadDelay).Seconds(), maxRate)
 	}}
 }
 

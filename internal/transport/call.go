@@ -122,3 +122,6 @@ func (c *Call) Context() context.Context { return c.connection.ctx }
 // calls, the server is shutting down, or the connection has closed. A long poll should reply then,
 // or it delays the drain.
 func (c *Call) Draining() <-chan struct{} { return c.connection.pollCtx.Done() }
+
+// GetDrainContext returns the context whose Done channel is that of Draining.
+func (c *Call) GetDrainContext() context.Context { return c.connection.pollCtx }

@@ -171,8 +171,8 @@ func (failingExecutor) Execute(_ context.Context, request *wire.Request) *wire.R
 	return &wire.Response{Failure: wire.NewFailure(wire.Code(wire.Code_value[request.Tenant]), "injected")}
 }
 
-func (e failingExecutor) ReadChanges(ctx context.Context, request *wire.ReadChangesRequest, _ <-chan struct{}) *wire.ReadChangesResponse {
-	return &wire.ReadChangesResponse{Failure: e.Execute(ctx, request.Header).Failure}
+func (e failingExecutor) StartChangeRead(ctx, _ context.Context, request *wire.ReadChangesRequest, reply func(*wire.ReadChangesResponse)) {
+	reply(&wire.ReadChangesResponse{Failure: e.Execute(ctx, request.Header).Failure})
 }
 
 // checkFailures covers the responses that depend on the state of a cluster, with the gateway's HTTP

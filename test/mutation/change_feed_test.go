@@ -66,7 +66,7 @@ func TestDirectedTestsDetectMutationsOfTheFeed(t *testing.T) {
 			"internal/backup/feed.go", "position.Last = source.resumeHash - 1", "position.Last = position.First - 1",
 		}}},
 		{"wait_at_former_leader", simulation, "TestViewerIsWokenAtOnceAfterFailoverAndSplit", []substitution{{
-			"internal/gateway/gateway.go", "g.changeWaiters.announceRoutes()", "",
+			"internal/gateway/gateway.go", "g.changeWaiters.announceRoutes(g.view.Load())", "",
 		}}},
 		{"restore_purged_rows_of_base", simulation, "TestPurgeAndEraseRemoveAPartitionFromEveryRestore", []substitution{{
 			"internal/backup/point_in_time.go", "row.PartitionKey, listed.LastVersion)", "row.PartitionKey, 1<<64-1)",

@@ -31,6 +31,7 @@ type FeedSpec struct {
 	ConsumerPause         time.Duration `yaml:"consumer_pause" range:"0s,1h"`
 	Viewers               int           `yaml:"viewers" range:"0,1000000"`
 	ViewerWritesPerSecond float64       `yaml:"viewer_writes_per_second" range:"1,100000"`
+	ViewersUseHTTP        bool          `yaml:"viewers_use_http"`
 }
 
 type feedReport struct {
@@ -55,10 +56,14 @@ func (r *feedReport) ListRows() []report.Row {
 	}, r.Common.ListRows()...)
 }
 
+// A followFunc is one viewer. It calls markStarted once it has a cursor, perhaps repeatedly, and recordValue for each change.
+type followFunc func(ctx context.Context, partition string, markStarted func(), recordValue func([]byte)) error
+
 // feedReaders are the consumers and viewers of one run.
 type feedReaders struct {
-	spec FeedSpec
-	kv   *client.Client
+	spec   FeedSpec
+	kv     *client.Client
+	follow followFunc
 	// partitionPrefix lets runs share a cluster.
 	partitionPrefix string
 
@@ -88,6 +93,13 @@ func runFeed(ctx context.Context, bed *testbed) (_ report.Report, err error) {
 		return nil, err
 	}
 	r := &feedReaders{spec: spec.Feed, kv: bed.selectNamespace(kv), partitionPrefix: rand.Text(), firstReports: map[string]time.Time{}}
+	if r.follow = r.followPartition; r.spec.ViewersUseHTTP {
+		viewers, err := newHTTPViewers(ctx, spec, manifest)
+		if err != nil {
+			return nil, err
+		}
+		r.follow = viewers.followPartition
+	}
 	bed.printProgress("offering %s actions/s for %s, with %d consumers and %d viewers",
 		report.Figure(spec.Rate), spec.Duration, r.spec.Consumers, r.spec.Viewers)
 	readerContext, stopReaders := context.WithCancelCause(ctx)
@@ -152,32 +164,40 @@ func (r *feedReaders) startConsumers(ctx context.Context, readers *errgroup.Grou
 	shares, err := cursor.Split(r.spec.Consumers)
 	for _, share := range shares {
 		readers.Go(func() error {
-			return r.followChanges(ctx, share, r.spec.ConsumerPause, func(change *client.Change, now time.Time) {
+			return r.followChanges(ctx, share, r.spec.ConsumerPause, func(change *client.Change) {
+				r.mutex.Lock()
+				defer r.mutex.Unlock()
 				r.result.ConsumedChanges++
-				r.lag.RecordDuration(max(now.Sub(change.CommitTime), 0))
+				r.lag.RecordDuration(max(time.Since(change.CommitTime), 0))
 			})
 		})
 	}
 	return err
 }
 
-// followChanges calls recordChange under the mutex.
 func (r *feedReaders) followChanges(
-	ctx context.Context, cursor client.ChangeCursor, pause time.Duration, recordChange func(*client.Change, time.Time),
+	ctx context.Context, cursor client.ChangeCursor, pause time.Duration, recordChange func(*client.Change),
 ) error {
 	for page, err := range r.kv.FollowChanges(ctx, cursor) {
 		if err != nil {
 			return fmt.Errorf("follow the changes: %w", err)
 		}
-		now := time.Now()
-		r.mutex.Lock()
 		for index := range page.Changes {
-			recordChange(&page.Changes[index], now)
+			recordChange(&page.Changes[index])
 		}
-		r.mutex.Unlock()
 		contexttime.Sleep(ctx, pause)
 	}
 	return nil
+}
+
+// followPartition is the followFunc of the SDK.
+func (r *feedReaders) followPartition(ctx context.Context, partition string, markStarted func(), recordValue func([]byte)) error {
+	cursor, err := r.waitForCursor(ctx, partition)
+	if err != nil {
+		return fmt.Errorf("get a viewer's cursor: %w", err)
+	}
+	markStarted()
+	return r.followChanges(ctx, cursor, 0, func(change *client.Change) { recordValue(change.Mutations[0].Value) })
 }
 
 // runViewers starts every viewer at once, writes to their partitions in rotation for duration, and waits until they have every write.
@@ -190,12 +210,13 @@ func (r *feedReaders) runViewers(ctx context.Context, readers *errgroup.Group, d
 	startedAt := time.Now()
 	for index := range r.spec.Viewers {
 		readers.Go(func() error {
-			cursor, err := r.waitForCursor(ctx, r.partitionPrefix+strconv.Itoa(index))
-			if starting.Done(); err != nil {
-				return fmt.Errorf("get a viewer's cursor: %w", err)
-			}
-			return r.followChanges(ctx, cursor, 0, func(change *client.Change, now time.Time) {
-				r.reportWriteLocked(string(change.Mutations[0].Value), now, true)
+			markStarted := sync.OnceFunc(starting.Done)
+			defer markStarted()
+			return r.follow(ctx, r.partitionPrefix+strconv.Itoa(index), markStarted, func(value []byte) {
+				now := time.Now()
+				r.mutex.Lock()
+				defer r.mutex.Unlock()
+				r.reportWriteLocked(string(value), now, true)
 			})
 		})
 	}

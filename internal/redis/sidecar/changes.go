@@ -6,7 +6,14 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// ReadChanges implements httpapi.ChangeReader and resp.ChangeReader. An interrupted read returns an empty page.
+// StartChangeRead implements httpapi.ChangeReader.
+func (u *Upstream) StartChangeRead(
+	ctx, interruption context.Context, request *wire.ReadChangesRequest, reply func(*wire.ReadChangesResponse),
+) {
+	go func() { reply(u.ReadChanges(ctx, request, interruption.Done())) }()
+}
+
+// ReadChanges implements resp.ChangeReader. An interrupted read returns an empty page.
 func (u *Upstream) ReadChanges(
 	ctx context.Context, request *wire.ReadChangesRequest, interrupted <-chan struct{},
 ) *wire.ReadChangesResponse {

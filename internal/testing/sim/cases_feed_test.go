@@ -261,7 +261,7 @@ func TestFullDisksDeleteChangesAndAcceptPutsAgain(t *testing.T) {
 }
 
 func TestViewersBeyondTheLimitGetChangesAndDelayNoRead(t *testing.T) {
-	const viewerCount, waiterLimit = 7000, 8192 * 4 / 5
+	const viewerCount, waiterLimit = 14_000, 16_384 * 4 / 5
 	if testing.Short() {
 		t.Skip("it needs thousands of goroutines")
 	}

@@ -83,3 +83,5 @@ feed:
   # Readers that wait for a partition of their own, and the rate of the writes to all of those.
   viewers: 0
   viewer_writes_per_second: 1000
+  # Whether each viewer has an HTTP connection, instead of sharing one SDK client.
+  viewers_use_http: false

@@ -1,0 +1,61 @@
+package httpapi
+
+import "time"
+
+// A request that waits for seconds is suspended. Its connection then has no goroutine and no read buffer, and counts toward
+// Options.MaxWaitingReads instead of Options.MaxConnections.
+
+// unchargedSuspendedBytes of what a suspended request has received are free.
+const unchargedSuspendedBytes = 1 << 10
+
+// trySuspend reports whether the request may wait. If so, its handler must return nil, and startWait runs afterwards. That must
+// call resume once, with the rest of the handler.
+func (e *exchange) trySuspend(startWait func(resume func(respond func() *problem))) bool {
+	s, heldBytes := e.server, e.headerBytes
+	if !e.isInputConsumed() {
+		heldBytes += 2 * e.connection.reader.Size()
+	}
+	if !e.upload.charge.TryAdd(max(heldBytes-unchargedSuspendedBytes, 0)) || !s.waiters.TryAdd(e.tenant, s.options.MaxWaitingReads) {
+		return false
+	}
+	e.startWait = startWait
+	return true
+}
+
+func (e *exchange) isInputConsumed() bool { return e.isBodyRead && e.connection.reader.Buffered() == 0 }
+
+// suspend is the last call of the connection's goroutine.
+func (e *exchange) suspend() {
+	s, c, startWait := e.server, e.connection, e.startWait
+	e.startWait = nil
+	if e.isInputConsumed() {
+		c.releaseReader()
+	}
+	c.protectedTenant = nil
+	s.limiter.Release(c.stream)
+	s.inactiveCount.Add(1)
+	startWait(func(respond func() *problem) {
+		go s.serveConnection(c, func() *exchange {
+			e.resume(respond)
+			return e
+		})
+	})
+}
+
+func (e *exchange) resume(respond func() *problem) {
+	s, c := e.server, e.connection
+	s.inactiveCount.Add(-1)
+	defer s.waiters.Remove(e.tenant)
+	// The wait has added no concurrency, so it must not count toward the connection's rebalancing.
+	c.lastRequestAt = time.Now()
+	if s.limiter.TryAdmit(c.stream) {
+		e.protectWithinShare()
+		e.finishRequest(respond)
+		return
+	}
+	// Nothing covers the memory of a longer response, or the time of a client that does not read.
+	e.upload.release()
+	_ = c.SetWriteDeadline(time.Now().Add(refusalTimeout))
+	e.sendBytes(formatLastResponse(newResultProblem(connectionShareRefusal, nil)))
+	e.isLast, e.isBroken = true, true
+}
