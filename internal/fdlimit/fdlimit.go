@@ -36,8 +36,11 @@ var (
 
 // GetCount returns the number of descriptors that the share's user may hold.
 func (s Share) GetCount() int {
-	return min(GetLimit()*s.sixteenths/16, s.maxCount)
+	return min(s.GetUncappedCount(), s.maxCount)
 }
+
+// GetUncappedCount is GetCount for descriptors that take almost no memory.
+func (s Share) GetUncappedCount() int { return GetLimit() * s.sixteenths / 16 }
 
 // Limit returns requestedCount, or the share's count if that is lower.
 func (s Share) Limit(requestedCount int) int {

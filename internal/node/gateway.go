@@ -112,7 +112,8 @@ func (g *Gateway) start(config GatewayConfig) error {
 		config.HTTP.Changes = g.gateway
 		config.HTTP.CheckAnonymous = g.credentials.CheckBrowserAccess
 		g.httpServer = httpapi.NewServer(g.gateway, config.HTTP)
-		listener = addTLS(transport.AddTimestamps(listener), g.credentials.NewServerTLS(), g.httpServer.GetHandshakeScheduler())
+		listener = transport.AddTimestamps(listener)
+		listener = addTLS(listener, g.credentials.NewServerTLS(), fdlimit.HTTPPortAndWaits, g.httpServer.GetHandshakeScheduler())
 		g.startServing(g.httpServer.Serve, listener)
 	}
 	return g.startAdmin(config.AdminAddress, admin.Config{CheckReady: g.checkReady, FetchStatus: g.fetchStatus, Gatherer: gatherer})

@@ -123,11 +123,11 @@ func listen(network transport.Network, parameter, address string) (net.Listener,
 }
 
 // addTLS is transport.NewTLSListener, or returns listener itself if config is nil.
-func addTLS(listener net.Listener, config *tls.Config, scheduler *quota.Scheduler) net.Listener {
+func addTLS(listener net.Listener, config *tls.Config, share fdlimit.Share, scheduler *quota.Scheduler) net.Listener {
 	if config == nil {
 		return listener
 	}
-	return transport.NewTLSListener(listener, config, scheduler)
+	return transport.NewTLSListener(listener, config, share, scheduler)
 }
 
 // startServing runs serve in the background, and fails the node if it ends with an error.
@@ -159,7 +159,7 @@ func (l *lifecycle) startAdmin(address string, config admin.Config) error {
 	}
 	l.adminServer, l.adminAddress = admin.NewServer(config, listener.Addr()), address
 	l.adminServer.Handler = l.credentials.ProtectAdminHandler(l.adminServer.Handler)
-	l.startServing(l.adminServer.Serve, admin.LimitServer(l.adminServer, addTLS(listener, l.credentials.NewAdminServerTLS(), nil)))
+	l.startServing(l.adminServer.Serve, admin.LimitServer(l.adminServer, addTLS(listener, l.credentials.NewAdminServerTLS(), fdlimit.AdminPort, nil)))
 	return nil
 }
 

@@ -107,7 +107,7 @@ func (s *Sidecar) startRedis(config SidecarConfig) error {
 		options.CheckPassword = func(password []byte) bool { return config.Passwords.Check(password, time.Now()) }
 	}
 	s.redisServer, s.redisAddress = resp.NewServer(s.upstream, options), address
-	s.startServing(s.redisServer.Serve, addTLS(transport.AddTimestamps(listener), s.credentials.NewServerTLS(), nil))
+	s.startServing(s.redisServer.Serve, addTLS(transport.AddTimestamps(listener), s.credentials.NewServerTLS(), fdlimit.RedisPort, nil))
 	return nil
 }
 
@@ -124,7 +124,7 @@ func (s *Sidecar) startHTTP(config SidecarConfig) error {
 	options.Changes = s.upstream
 	options.MaxWaitingReads = fdlimit.SidecarWaits.GetCount()
 	s.httpServer, s.httpAddress = httpapi.NewServer(s.upstream, options), address
-	listener = addTLS(transport.AddTimestamps(listener), s.credentials.NewServerTLS(), s.httpServer.GetHandshakeScheduler())
+	listener = addTLS(transport.AddTimestamps(listener), s.credentials.NewServerTLS(), fdlimit.HTTPPort, s.httpServer.GetHandshakeScheduler())
 	s.startServing(s.httpServer.Serve, listener)
 	return nil
 }

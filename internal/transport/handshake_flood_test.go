@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/quota"
 )
 
@@ -28,7 +29,7 @@ func checkRenewedHandshakes(t *testing.T, host string, input []byte, maxConnecti
 		secured := newTLSFixture(t)
 		listener, err := secured.wrapNetwork(f.network.Host("server")).Listen(serverAddress)
 		requireError(t, err, nil)
-		listener.(tlsListener).limiter.started.maxCount = slotCount
+		listener.(tlsListener).started.maxCount = slotCount
 		serveListener(t, listener, echoPayload, ServerOptions{MaxConnections: maxConnections})
 		f.client.Network = secured.wrapNetwork(f.client.Network)
 		ctx, cancel := context.WithCancel(t.Context())
@@ -70,7 +71,7 @@ func TestBacklogOfHandshakesDelaysNoNewOneAndEnds(t *testing.T) {
 		requireError(t, err, nil)
 		defer listener.Close()
 		scheduler := quota.NewConnectionScheduler(handshakeCost, func(time.Time) time.Duration { return 10 * time.Millisecond })
-		go serveTLSEcho(NewTLSListener(listener, secured.server, scheduler))
+		go serveTLSEcho(NewTLSListener(listener, secured.server, fdlimit.HTTPPort, scheduler))
 		var backlog []net.Conn
 		for range 1000 {
 			backlog = append(backlog, f.sendUnauthenticated(partialHello))
@@ -90,7 +91,7 @@ func TestBacklogOfHandshakesDelaysNoNewOneAndEnds(t *testing.T) {
 
 func TestHandshakesAreNotEvictedFasterThanTheyAreServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool, slots := &newHandshakeLimiter(nil).started, make([]slot, 2*maxHandshakeCount)
+		pool, slots := &newHandshakeLimiter(nil, fdlimit.HTTPPort, nil).started, make([]slot, 2*maxHandshakeCount)
 		pool.failureRatio = 1
 		var evictedCount atomic.Int32
 		for index := range slots {
@@ -114,7 +115,7 @@ func TestHandshakesAreNotEvictedFasterThanTheyAreServed(t *testing.T) {
 
 func TestEarlierHealthChecksDoNotShortenTheGracePeriod(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool, slots := &newHandshakeLimiter(nil).started, make([]slot, maxHandshakeCount+1)
+		pool, slots := &newHandshakeLimiter(nil, fdlimit.HTTPPort, nil).started, make([]slot, maxHandshakeCount+1)
 		for range 2 * maxHandshakeCount {
 			var check slot
 			pool.acquire(&check, nil)

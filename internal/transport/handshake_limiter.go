@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/quota"
 )
 
@@ -48,33 +49,45 @@ func runServerHandshake(session *tls.Conn) error {
 // handshakeLimiter bounds the CPU time and the memory of one listener's unauthenticated connections. The remote
 // hosts take turns in scheduler, and a connection that gets none within maxHandshakeWait is closed.
 type handshakeLimiter struct {
+	*hostQueue
 	scheduler      *quota.Scheduler
 	started, large slotPool
 }
 
-func newHandshakeLimiter(scheduler *quota.Scheduler) *handshakeLimiter {
+func newHandshakeLimiter(listener net.Listener, share fdlimit.Share, scheduler *quota.Scheduler) *handshakeLimiter {
 	if scheduler == nil {
 		scheduler = quota.NewConnectionScheduler(0, nil)
 	}
 	return &handshakeLimiter{
+		hostQueue: newHostQueue(listener, share.GetUncappedCount()),
 		scheduler: scheduler,
 		started:   slotPool{maxCount: maxHandshakeCount, maxWorkingCount: maxWorkingHandshakeCount},
 		large:     slotPool{maxCount: maxLargeHandshakeCount},
 	}
 }
 
-func (l *handshakeLimiter) newGuard() *handshakeGuard {
-	g := &handshakeGuard{limiter: l}
+// acceptGuarded replaces Accept.
+func (l *handshakeLimiter) acceptGuarded() (net.Conn, *handshakeGuard, error) {
+	queued, err := l.acceptNext()
+	if err != nil {
+		return nil, nil, err
+	}
+	g := &handshakeGuard{limiter: l, maxWait: maxHandshakeWait - time.Since(queued.queuedAt)}
+	g.started.host, g.large.host = queued.host.name, queued.host.name
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	return g
+	return queued.conn, g, nil
 }
 
 // handshakeGuard is one accepted connection's use of a handshakeLimiter. A nil guard limits nothing.
 type handshakeGuard struct {
 	limiter        *handshakeLimiter
 	started, large slot
+	// hasRead is set by the first read, or else by the end of the connection.
+	hasRead atomic.Bool
+	// maxWait is what the hostQueue has left of maxHandshakeWait.
+	maxWait time.Duration
 	// isReleased is set once the connection has authenticated or is closed.
-	isReleased atomic.Bool
+	isReleased, isClosed atomic.Bool
 	// ctx ends then too.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -90,12 +103,19 @@ func (g *handshakeGuard) readCiphertext(socket net.Conn, buffer []byte) (int, er
 	if err := g.checkBuffered(); err != nil {
 		return 0, err
 	}
+	g.recordFirstRead()
 	g.startGracePeriod()
 	size, err := socket.Read(buffer)
 	if g.recordCiphertext(size); g != nil && size > 0 && !g.isReleased.Load() && !g.acquireSlots(socket, buffer[:size]) {
 		return 0, net.ErrClosed
 	}
 	return size, err
+}
+
+func (g *handshakeGuard) recordFirstRead() {
+	if g != nil && !g.hasRead.Load() && !g.hasRead.Swap(true) {
+		g.limiter.countDelayed(g.started.host, -1)
+	}
 }
 
 // startGracePeriod precedes each wait for the peer.
@@ -126,9 +146,10 @@ func (g *handshakeGuard) acquireSlots(socket net.Conn, received []byte) bool {
 
 // waitToStart reports whether the connection has got its turn and its started slot.
 func (g *handshakeGuard) waitToStart(socket net.Conn) bool {
-	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String()) // The addresses without a port share "".
-	g.started.host, g.large.host = host, host
-	isTurn, _ := g.limiter.scheduler.Wait(g.ctx, quota.Work{Tenant: host, Cost: handshakeCost, MaxWait: maxHandshakeWait})
+	host := g.started.host
+	g.limiter.countDelayed(host, 1)
+	defer g.limiter.countDelayed(host, -1)
+	isTurn, _ := g.limiter.scheduler.Wait(g.ctx, quota.Work{Tenant: host, Cost: handshakeCost, MaxWait: g.maxWait})
 	return isTurn && g.limiter.started.acquire(&g.started, func() {
 		_ = socket.Close()
 		// The reader may be in the other queue, where it would not notice.
@@ -155,6 +176,15 @@ func (g *handshakeGuard) releaseSlots(isAuthenticated bool) {
 		g.cancel()
 		g.limiter.large.release(&g.large, isAuthenticated)
 		g.limiter.started.release(&g.started, isAuthenticated)
+	}
+}
+
+// recordClose follows the connection's end. It may be repeated.
+func (g *handshakeGuard) recordClose() {
+	if g != nil && !g.isClosed.Swap(true) {
+		g.recordFirstRead()
+		g.releaseSlots(false)
+		g.limiter.recordClose()
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/connlimit"
+	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -34,7 +35,7 @@ func runOnBothTLSListeners(t *testing.T, test func(t *testing.T, f *fixture, cal
 			listener, err := f.network.Host("server").Listen(serverAddress)
 			requireError(t, err, nil)
 			defer listener.Close()
-			go serveTLSEcho(NewTLSListener(listener, secured.server, nil))
+			go serveTLSEcho(NewTLSListener(listener, secured.server, fdlimit.HTTPPort, nil))
 			var session *tls.Conn
 			test(t, f, func() {
 				if session == nil {

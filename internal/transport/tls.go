@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -50,7 +51,8 @@ func (n *tlsNetwork) Listen(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return tlsListener{listener, &n.options, newHandshakeLimiter(nil)}, nil
+	// A gateway's share is the larger one.
+	return tlsListener{newHandshakeLimiter(listener, fdlimit.StoragePort, nil), &n.options}, nil
 }
 
 func (n *tlsNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
@@ -93,18 +95,17 @@ func (c addressSessionCache) Put(_ string, state *tls.ClientSessionState) {
 }
 
 type tlsListener struct {
-	net.Listener
+	*handshakeLimiter
 	options *TLSOptions
-	limiter *handshakeLimiter
 }
 
 func (l tlsListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
+	conn, guard, err := l.acceptGuarded()
 	if err != nil {
 		return nil, err
 	}
 	secured := &TLSConn{Conn: conn, options: l.options, config: l.options.GetServerConfig(), records: recordLayer{Conn: conn}}
-	secured.records.guard = l.limiter.newGuard()
+	secured.records.guard = guard
 	secured.records.session, secured.verifyServer = tls.Server(&secured.records, secured.config), func() error { return errDirectIO }
 	secured.records.input = getSessionInput(secured.records.session)
 	return secured, nil
@@ -150,7 +151,7 @@ func (c *TLSConn) GetDelayEnd() time.Time { return c.records.guard.getDelayEnd()
 // Close never blocks. It sends no close_notify: frames have lengths, so a truncation is detected.
 func (c *TLSConn) Close() error {
 	err := c.Conn.Close()
-	c.records.guard.releaseSlots(false)
+	c.records.guard.recordClose()
 	if c.options.OnClose != nil {
 		c.options.OnClose(c)
 	}

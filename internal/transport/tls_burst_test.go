@@ -13,7 +13,7 @@ import (
 func TestConnectionsThatWaitedThroughAPauseAreAllAccepted(t *testing.T) {
 	base, err := TCP.Listen("127.0.0.1:0")
 	requireError(t, err, nil)
-	listener := NewTLSListener(base, &tls.Config{}, nil)
+	listener := NewTLSListener(base, &tls.Config{}, fdlimit.HTTPPort, nil)
 	defer listener.Close()
 	connectionCount := min(fdlimit.GetLimit(), fdlimit.FullLimit) / 32
 	for index := range connectionCount {

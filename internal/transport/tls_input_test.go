@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/quota"
 )
 
@@ -103,7 +104,7 @@ func TestStreamKeepsAtMostOneRecord(t *testing.T) {
 		defer listener.Close()
 		plaintext, received := newPayload(1, 1<<20), make(chan []byte)
 		go func() {
-			conn, _ := NewTLSListener(listener, secured.server, nil).Accept()
+			conn, _ := NewTLSListener(listener, secured.server, fdlimit.HTTPPort, nil).Accept()
 			defer conn.Close()
 			streams <- conn.(*TLSStream)
 			data, _ := io.ReadAll(conn)

@@ -13,6 +13,8 @@ import (
 	"regexp"
 	"slices"
 	"testing"
+
+	"github.com/kiwave/kvgate/internal/fdlimit"
 )
 
 const (
@@ -66,7 +68,7 @@ func TestStreamFreesItsBufferAfterKeyUpdate(t *testing.T) {
 		requireError(t, err, nil)
 		defer listener.Close()
 		go func() {
-			conn, _ := NewTLSListener(listener, secured.server, nil).Accept()
+			conn, _ := NewTLSListener(listener, secured.server, fdlimit.HTTPPort, nil).Accept()
 			defer conn.Close()
 			streams <- conn.(*TLSStream)
 			data, _ := io.ReadAll(conn)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/quota"
 )
 
@@ -14,23 +15,22 @@ var errUntrimmedInput error = &net.OpError{Op: "read", Err: os.ErrDeadlineExceed
 
 // NewTLSListener is tls.NewListener for the protocols other than the binary one, with the limits of a
 // handshakeLimiter. Its connections are of type *TLSStream. Handshakes take turns in scheduler, or if that is nil in
-// one of the listener's own.
-func NewTLSListener(listener net.Listener, config *tls.Config, scheduler *quota.Scheduler) net.Listener {
-	return &streamListener{Listener: listener, config: config, limiter: newHandshakeLimiter(scheduler)}
+// one of the listener's own. share is that of the port.
+func NewTLSListener(listener net.Listener, config *tls.Config, share fdlimit.Share, scheduler *quota.Scheduler) net.Listener {
+	return &streamListener{newHandshakeLimiter(listener, share, scheduler), config}
 }
 
 type streamListener struct {
-	net.Listener
-	config  *tls.Config
-	limiter *handshakeLimiter
+	*handshakeLimiter
+	config *tls.Config
 }
 
 func (l *streamListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
+	conn, guard, err := l.acceptGuarded()
 	if err != nil {
 		return nil, err
 	}
-	stream := &TLSStream{socket: guardedSocket{Conn: conn, guard: l.limiter.newGuard()}}
+	stream := &TLSStream{socket: guardedSocket{Conn: conn, guard: guard}}
 	stream.Conn = tls.Server(&stream.socket, l.config)
 	stream.input = getSessionInput(stream.Conn)
 	return stream, nil
@@ -97,6 +97,6 @@ func (s *guardedSocket) Read(buffer []byte) (int, error) {
 }
 
 func (s *guardedSocket) Close() error {
-	s.guard.releaseSlots(false)
+	s.guard.recordClose()
 	return s.Conn.Close()
 }
