@@ -52,12 +52,12 @@ func (w *changeWaiters) announceRoutes(current *view) {
 	}
 }
 
-// spreadWait shortens a long wait by up to 5%, so that viewers which have started together do not read together forever.
+// spreadWait shortens a long wait by up to a third, so that viewers which have started together do not read together forever.
 func spreadWait(wait time.Duration) time.Duration {
 	if wait < minSpreadWait {
 		return wait
 	}
-	return wait - rand.N(wait/20)
+	return wait - rand.N(wait/3)
 }
 
 // waitForChange calls queuePage when a read may find a change, and at the latest at r.waitEnd.
@@ -150,6 +150,8 @@ func (r *changeRead) sleep(duration time.Duration, resume func()) {
 func (r *changeRead) queuePage() {
 	pages, now := r.gateway.changePages, time.Now()
 	timeout := r.request.Header.Timeout() + max(r.waitEnd.Sub(now), 0)
+	// A viewer that has been woken goes before new ones, and before those whose wait has ended.
+	isWoken := r.hasWaited && now.Before(r.waitEnd)
 	resume := func(mayStart bool) {
 		if r.endWait(); mayStart {
 			r.runStep(r.servePage)
@@ -161,9 +163,9 @@ func (r *changeRead) queuePage() {
 	switch {
 	case pages.TryStart(now, r.tenant, pageCost):
 		resume(true)
-	case pages.PredictWait(now, r.tenant, r.hasWaited) > quota.ComputeAcceptedWait(timeout) || !r.tryStartWait():
+	case pages.PredictWait(now, r.tenant, isWoken) > quota.ComputeAcceptedWait(timeout) || !r.tryStartWait():
 		resume(false)
 	default:
-		pages.Enqueue(quota.Work{Tenant: r.tenant, Cost: pageCost, IsInProgress: r.hasWaited, MaxWait: quota.ComputeMaxWait(timeout)}, resume)
+		pages.Enqueue(quota.Work{Tenant: r.tenant, Cost: pageCost, IsInProgress: isWoken, MaxWait: quota.ComputeMaxWait(timeout)}, resume)
 	}
 }

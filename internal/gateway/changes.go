@@ -37,7 +37,6 @@ type changeRead struct {
 	chargedBytes  int
 	isWaiter      bool
 	waitEnd       time.Time
-	// hasWaited gives the page of a viewer that has started precedence over those of new ones.
 	hasWaited bool
 	// waitRefusal answers an empty page if there has been no room to wait.
 	waitRefusal    *wire.Result

@@ -15,11 +15,14 @@ import (
 // promptly follows a served one. journal/http-actions.md has the measurements.
 
 const (
-	// maxStepCount is the most prompt requests in a row that count as steps. A longer series is a closed loop.
+	// maxStepCount is the most immediate requests in a row that count as steps. A longer series is a closed loop.
 	maxStepCount = 64
 	// promptShare is the part of a tenant's idle time that counts as prompt. About that share of the actions that follow a
 	// finished one is mistaken for its steps, so shedding stays in control however dense the requests are.
 	promptShare = 0.5
+	// A request is immediate within the threshold over immediateDivisor. It is then a step whatever its partition, because
+	// the actions of a pool swap connections.
+	immediateDivisor = 4
 	// maxCountedGap keeps the spare connections of a pool from dominating the idle time.
 	maxCountedGap = 100 * time.Millisecond
 	// gapSampleCount is about how many long gaps the threshold takes to follow a change.
@@ -36,11 +39,11 @@ type callPattern struct {
 }
 
 // recordGap takes the time from a response to the next request on its connection.
-func (p *callPattern) recordGap(gap time.Duration) (isPrompt bool) {
+func (p *callPattern) recordGap(gap time.Duration) (isPrompt, isImmediate bool) {
 	threshold := time.Duration(p.thresholdNanos.Load())
 	excess := time.Duration(promptShare*float64(min(gap, maxCountedGap))) - min(gap, threshold)
 	p.thresholdNanos.Store(int64(threshold + excess/gapSampleCount))
-	return gap < threshold
+	return gap < threshold, gap < threshold/immediateDivisor
 }
 
 // inferredAction is what a connection remembers of its latest request.
@@ -48,7 +51,9 @@ type inferredAction struct {
 	// id is 0 unless that request named no action and was served.
 	id       uint64
 	priority int32
-	// stepCount counts the prompt requests in a row, the refused ones too.
+	// partition is the dominant one, or 0.
+	partition uint64
+	// stepCount counts the immediate requests in a row, the refused ones too.
 	stepCount int
 }
 
@@ -63,22 +68,32 @@ func (e *exchange) inferAction() {
 		pattern, _ = e.server.patterns.LoadOrStore(e.tenant, &callPattern{})
 	}
 	e.pattern = pattern.(*callPattern)
-	if c.latestTenant != e.tenant || !e.pattern.recordGap(c.getReceivedAt().Sub(c.writtenAt)) {
+	if c.latestTenant != e.tenant {
 		c.action = inferredAction{}
 		return
 	}
-	c.action.stepCount++
-	if c.action.id != 0 && c.action.priority == call.Priority && c.action.stepCount <= maxStepCount {
+	isPrompt, isImmediate := e.pattern.recordGap(c.getReceivedAt().Sub(c.writtenAt))
+	if c.action.stepCount++; !isImmediate {
+		c.action.stepCount = 0
+	}
+	if isPrompt && c.action.id != 0 && c.action.priority == call.Priority && c.action.stepCount <= maxStepCount {
 		call.ActionId = c.action.id
 		call.ActionInProgress = true
 	}
 }
 
-// attributeStep charges an inferred step to its own partition, because it may belong to another action than the connection's first.
-func (e *exchange) attributeStep() {
-	if e.pattern != nil && e.call.ActionInProgress {
-		e.call.ActionPartition = e.call.FindDominantPartition()
+// confirmStep follows the decoding of the request. One that is not immediate and has another partition starts a new action.
+func (e *exchange) confirmStep() {
+	if e.pattern == nil {
+		return
 	}
+	action, call, partition := &e.connection.action, &e.call, e.call.FindDominantPartition()
+	if call.ActionInProgress && action.stepCount == 0 && partition != action.partition && partition != 0 && action.partition != 0 {
+		call.ActionId = 0
+		call.ActionInProgress = false
+	}
+	action.partition = partition
+	call.ActionPartition = partition
 }
 
 // recordStep follows the response.

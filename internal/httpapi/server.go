@@ -258,7 +258,7 @@ func (e *exchange) executeCall() (*wire.Response, *problem) {
 	ctx := e.grant.GetContext()
 	isFirstRound := !e.hasExecuted
 	if isFirstRound {
-		e.attributeStep()
+		e.confirmStep()
 		e.hasExecuted, ctx = true, wire.WithReceivedAt(ctx, e.connection.getReceivedAt())
 	}
 	if len(e.call.Operations) > 1 {
