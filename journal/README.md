@@ -11,6 +11,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Configuring the peers](peers.md)
 - [Width: every operation at every size](width.md)
 - [Scaling to a fleet](scaling.md)
+- [The rehearsal on 24 storage machines](rehearsal.md)
 - [Data beyond memory](large-data.md)
 - [Cold reads and a deep level 0](cold-reads.md)
 - [Where the CPU goes](cpu-cost.md)
@@ -23,6 +24,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Overload: one decision per action, one loop per server](overload.md)
 - [The control loop: demand from starts, admission at the rate of a window](overload-loop.md)
 - [One fair queue for the work that shedding cannot control](fair-queue.md)
+- [Shedding for one storage node of many](local-shedding.md)
 - [Levels against server-issued credits](credits.md)
 - [One ledger for calls and bytes](limits.md)
 - [One overload controller per client process](client-overload.md)
@@ -75,7 +77,9 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Compression, the checksum and the hourly work](disk-work.md)
 - [The change feed](change-feed.md)
 - [Continuous backup](continuous-backup.md)
+- [Standby clusters](standby.md)
 - [Appends with sort keys that the shard assigns](append.md)
+- [Checks, minimums, default TTLs and partition listings](common-writes.md)
 - [The expiry of a Redis hash](hash-expiry.md)
 - [The packages of a storage node](storage-packages.md)
 - [Entry versions](entry-versions.md)
@@ -126,3 +130,4 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [How reliably the planted bugs are detected](planted-bug-detection-rates.md)
 - [An independent check of the promises](promise-check.md)
 - [The soak test](soak.md)
+- [A cluster inside a unit test](clienttest.md)

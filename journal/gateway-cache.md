@@ -43,7 +43,7 @@ after `trust-survivors`. A drop does wait for the withdrawal, because the config
 that ends it needs no mark, and an outage of the log cannot leave a partition locked.
 
 **A published value replaces only a row that the gateway has had.** An invalidated row stays as a placeholder. Otherwise every written key
-would displace read ones. Values get a batch of their own only if there are more gateways than nodes, and otherwise wait for the next one.
+would displace read ones. A cache that is under a quarter full now takes the others too: one gateway of 600 reads 310 shared keys a second and hears of 700, so it warms up three times as fast. Values get a batch of their own only if there are more gateways than nodes, and otherwise wait for the next one.
 
 **Bursts are detected by each leader alone.** A signal from the log's leader would know the cluster's total, but would stop caching in
 every shard that has a write, not only in those of the burst.
@@ -107,6 +107,62 @@ A hot set of 10,000 keys refills quickly through 4 gateways. This says little ab
 | 6 | 120 | 90% | 89% | 3.3 ms | 9.0 ms | 11.8 ms |
 
 On a busy real machine, a Redis `SET` took 8.4 ms in a cached partition and 4.7 ms in another.
+
+## Pushes in groups
+
+The figures above give a message no CPU time. At 700 writes a second the leader commits a batch every 5 ms, and with 120 nodes it then made 24,000 round trips a second. That is twice what a whole
+storage machine of [the fleet's runs](scaling.md) can do, and the node also leads 34 other shards. The same test showed it once each read and write of a connection cost a node 50 µs:
+`-cache.gateways=10 -cache.stages=1000 -cache.storage=120 -cache.packet-cost=50us -cache.round-trip=2ms`. Each row is one run, and 10,000 frames a second saturate such a node.
+
+| Nodes | Pushes | Frames a second from the busiest node | From the median node | Write p50 | Write p99 |
+| --- | --- | --- | --- | --- | --- |
+| 24 | To each node | 9,400 | 1,780 | 17 ms | 21 ms |
+| 24 | To groups | 3,800 | 1,880 | 20 ms | 26 ms |
+| 120 | To each node | 10,400 | 660 | 56 ms | 69 ms |
+| 120 | To groups | 3,400 | 930 | 22 ms | 34 ms, and 25 in the second phase |
+| 120, with free messages and a round trip of 0.75 ms | To groups | 3,500 | 930 | 10 ms | 13 ms, from 12 |
+
+So a write pays one more round trip, and the leader is no longer the cluster's busiest node by a factor of 16. The groups change only who carries a push: the leader still records each node's own
+position and process, so the model's rules are as before.
+
+| Option | Verdict |
+| --- | --- |
+| Fewer batches | Rejected. A spacing of 20 ms alone uses up the target for a write's p99, and 360 nodes would need 60 |
+| Push at once only to two zones, which cover every pair | Rejected. It saves a third, and any slow node of those zones then delays a write |
+| A fixed node for each group | Rejected. Six nodes would double their frames, in place of 10% more for all |
+| Groups without a pair, and a random node for each push | Chosen. One slow group leaves a node of every pair. Two slow groups delay a write, by up to 125 ms and once in 5 s for each node |
+
+The seeded simulation has too few nodes for groups. A build that groups from two recipients on passed its directed tests and 40 seeds with the cache.
+
+## The key that is always being written
+
+On 24 storage machines with 700 writes a second, the cache hit only 51 to 65%, and the busiest node sent 3,000 packets a second more than the mean. The first guess was cold caches, but those explain
+about 17% of misses. Reads and writes have one Zipf distribution, so the first key is written 68 times a second, and a write kept it invalid for 30 to 80 ms there. The first five keys were therefore hardly ever cached.
+At the target that sends 17,000 requests a second to one node, and those machines saturate at about 9,000 packets.
+
+| Option | Verdict |
+| --- | --- |
+| Read the key at any two replicas | Rejected. It divides the load by 1.5 |
+| Merge a gateway's concurrent reads of the key | Rejected. A gateway has 28 a second, which rarely overlap |
+| Make the log the point of commit, with the value in the invalidation | Not built. A second batch must still say that the first is effective, so the key would be invalid 40% of the time. It needs a new model |
+| Space the writes of a key by the reads that its last mark turned away | Chosen. Waiting writes share the next mark, so their throughput stays. It is only a delay before a write starts, so no rule changes |
+
+The test had the target's 80,000 requests a second and 120 nodes, with 60 gateways in place of 600: `-cache.gateways=60 -cache.stages=1340 -cache.storage=120`. The median node sends 2,200 frames a second.
+A cell has both phases of one run.
+
+| Round trip, cost of a packet | Pauses | Frames a second from the busiest node | Hits | Read p99 | Write p50 | Write p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 ms, 40 µs | None | 14,300, 13,700, which saturate it | 87%, 88% | 14 ms | 23 ms | 41, 35 ms |
+| | Always | 4,800, 5,400 | 93%, 94% | 11 ms | 23 ms | 254, 215 ms |
+| | On a busy node | 5,800, 4,800 | 92%, 93% | 12 ms | 22 ms | 257, 176 ms |
+| 0.75 ms, 5 µs | None | 9,600, 8,800 | 91%, 93% | 3.6 ms | 10 ms | 14, 13 ms |
+| | Always | 5,600, 6,900 | 93%, 94% | 3.5 ms | 10 ms | 163, 33 ms |
+| | On a busy node | 9,200, 8,900 | 91%, 93% | 3.6 ms | 10 ms | 14, 13 ms |
+
+The first version always paused, and missed the target of 25 ms where no node needed relief. So a node now pauses only for 10 s after its requests have waited 1 ms. On a slow network that gives up
+the write's target for the few most popular keys, in favor of every action that reads them.
+
+Writes that share a row's mark no longer count towards a burst, which would have left the first key uncached for 2 s whenever its writes doubled.
 
 ## Checks, and what they found
 

@@ -26,8 +26,8 @@ var cacheMutations = []mutation{
 		markedWritePath, "found && stored.(*termMarks).IsMarked(time.Now(), key)", "found && stored == key",
 	}}},
 	{"cache_release_before_apply", cachedReadPromises, []substitution{
-		{markedWritePath, "\t\tmarks.Release(claim)\n", ""},
-		{markedWritePath, "write, claim, startedAt) })", "write, claim, startedAt); marks.Release(claim) })"},
+		{markedWritePath, "\t\tmarks.Release(time.Now(), claim)\n", ""},
+		{markedWritePath, "write, claim, startedAt) })", "write, claim, startedAt); marks.Release(time.Now(), claim) })"},
 	}},
 	{"cache_withdraw_without_invalidation", cachedReadPromises, []substitution{{
 		"internal/storage/invalidation/grants.go", "changeSet{keys: []cachelog.Key{cachelog.ShardKey}}", "changeSet{keys: []cachelog.Key{}}",
@@ -79,7 +79,7 @@ var directedCacheMutations = []directedMutation{
 		"internal/storage/gateway_cache.go", "!fills.Update.Reaches(fills.confirmedAt)", "false",
 	}}},
 	{"restore_without_mark", simulationPath, "TestRestoreAndDropEndCachedReads", []substitution{{
-		cacheGrantsPath, "return blocksGrantedNamespace(grants, operation)", "return false",
+		cacheGrantsPath, "return changesGrantedPartition(grants, operation)", "return false",
 	}}},
 	{"prepare_without_mark", simulationPath, "TestCachedReadDoesNotBypassWriteIntent", []substitution{{
 		cacheGrantsPath, "return intent.IsWrite()", "return false",
