@@ -30,6 +30,8 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [One overload controller per client process](client-overload.md)
 - [Bursts whose actions differ from the usual ones](mixed-traffic.md)
 - [Connections, handshakes and refusals over HTTP](http-overhead.md)
+- [Inferring the actions of HTTP clients](http-actions.md)
+- [Thousands of waiting viewers](waiting-viewers.md)
 - [HTTP clients that do not cooperate](http-clients.md)
 - [Overload in the sidecar and in the SDK's own process](sidecar-overload.md)
 - [Actions over the Redis protocol](redis-actions.md)

@@ -37,7 +37,7 @@ type changeRead struct {
 	chargedBytes  int
 	isWaiter      bool
 	waitEnd       time.Time
-	hasWaited bool
+	hasWaited     bool
 	// waitRefusal answers an empty page if there has been no room to wait.
 	waitRefusal    *wire.Result
 	emptyPageCount int

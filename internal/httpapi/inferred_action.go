@@ -17,9 +17,9 @@ import (
 const (
 	// maxStepCount is the most immediate requests in a row that count as steps. A longer series is a closed loop.
 	maxStepCount = 64
-	// promptShare is the part of a tenant's idle time that counts as prompt. About that share of the actions that follow a
+	// promptShare is the part of a tenant's idle time that counts as prompt. At most about that share of the actions that follow a
 	// finished one is mistaken for its steps, so shedding stays in control however dense the requests are.
-	promptShare = 0.5
+	promptShare = 2.0 / 3
 	// A request is immediate within the threshold over immediateDivisor. It is then a step whatever its partition, because
 	// the actions of a pool swap connections.
 	immediateDivisor = 4

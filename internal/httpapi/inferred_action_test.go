@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	testStepGap = 200 * time.Microsecond
-	shedGetLine = "GET /v1/kv/shed/p/s"
+	testStepGap  = 200 * time.Microsecond
+	otherGetLine = "GET /v1/kv/n/other/s"
+	shedGetLine  = "GET /v1/kv/shed/p/s"
 )
 
 // startPausingClient returns a connection whose tenant has paused between its requests. The server refuses the namespace "shed".
@@ -42,12 +43,15 @@ func TestOnlyAPromptRequestAfterAServedOneIsInProgress(t *testing.T) {
 		headers      []string
 		isInProgress bool
 	}{
-		"prompt":           {testGetLine, testStepGap, nil, true},
-		"after a pause":    {testGetLine, maxCountedGap, nil, false},
-		"after a refusal":  {shedGetLine, testStepGap, nil, false},
-		"another tenant":   {testGetLine, testStepGap, []string{lightHeader}, false},
-		"another priority": {testGetLine, testStepGap, []string{"Kvgate-Priority: -1"}, false},
-		"a named action":   {testGetLine, testStepGap, []string{"Kvgate-Action-Id: a"}, false},
+		"prompt":                                    {testGetLine, testStepGap, nil, true},
+		"after a short pause":                       {testGetLine, maxCountedGap / 20, nil, true},
+		"immediate after another partition":         {otherGetLine, testStepGap, nil, true},
+		"after another partition and a short pause": {otherGetLine, maxCountedGap / 20, nil, false},
+		"after a pause":                             {testGetLine, maxCountedGap, nil, false},
+		"after a refusal":                           {shedGetLine, testStepGap, nil, false},
+		"another tenant":                            {testGetLine, testStepGap, []string{lightHeader}, false},
+		"another priority":                          {testGetLine, testStepGap, []string{"Kvgate-Priority: -1"}, false},
+		"a named action":                            {testGetLine, testStepGap, []string{"Kvgate-Action-Id: a"}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -149,8 +153,8 @@ func TestPoolThatNamesNoActionsFinishesTheAdmittedOnes(t *testing.T) {
 		}
 		actions.Wait()
 		t.Logf("%d actions started and %d finished", startedCount.Load(), finishedCount.Load())
-		if started := startedCount.Load(); finishedCount.Load() < started*85/100 || started > actionCount/2 {
-			t.Errorf("expected at most %d actions to start, and 85%% of them to finish", actionCount/2)
+		if started := startedCount.Load(); finishedCount.Load() < started*90/100 || started > actionCount*2/3 {
+			t.Errorf("expected at most %d actions to start, and 90%% of them to finish", actionCount*2/3)
 		}
 	})
 }

@@ -60,6 +60,7 @@ type Options struct {
 	// three quarters of it, every response to a tenant with many connections closes its own.
 	MaxConnections int
 	// MaxWaitingReads (default 12,800, or less with few file descriptors) bounds the further connections that wait for a change.
+	// With TLS, half as many may.
 	MaxWaitingReads int
 	// HeaderTimeout (default 10 s) bounds the receipt of a request's headers.
 	HeaderTimeout time.Duration

@@ -11,11 +11,16 @@ const unchargedSuspendedBytes = 1 << 10
 // trySuspend reports whether the request may wait. If so, its handler must return nil, and startWait runs afterwards. That must
 // call resume once, with the rest of the handler.
 func (e *exchange) trySuspend(startWait func(resume func(respond func() *problem))) bool {
-	s, heldBytes := e.server, e.headerBytes
+	s, heldBytes, slotCount := e.server, e.headerBytes, e.server.options.MaxWaitingReads
 	if !e.isInputConsumed() {
 		heldBytes += 2 * e.connection.reader.Size()
 	}
-	if !e.upload.charge.TryAdd(max(heldBytes-unchargedSuspendedBytes, 0)) || !s.waiters.TryAdd(e.tenant, s.options.MaxWaitingReads) {
+	if stream, isSecure := e.connection.stream.(interface{ ShrinkInput() int }); isSecure {
+		// The state of TLS doubles the memory of a suspended request.
+		heldBytes += stream.ShrinkInput()
+		slotCount /= 2
+	}
+	if !e.upload.charge.TryAdd(max(heldBytes-unchargedSuspendedBytes, 0)) || !s.waiters.TryAdd(e.tenant, slotCount) {
 		return false
 	}
 	e.startWait = startWait

@@ -63,7 +63,7 @@ func newHostQueue(listener net.Listener, maxOpenCount int) *hostQueue {
 
 func (q *hostQueue) drainListener() {
 	for isOpen := true; isOpen; {
-		isOpen = q.addConnection(q.Listener.Accept())
+		isOpen = q.addConnection(q.Accept())
 	}
 }
 
@@ -208,7 +208,9 @@ func (q *hostQueue) recordClose() {
 // Close also closes the queued connections, as the kernel does with its own.
 func (q *hostQueue) Close() error {
 	q.mutex.Lock()
-	for q.isClosed = true; q.tryDropLocked(); {
+	q.isClosed = true
+	for q.queuedCount > 0 {
+		q.tryDropLocked()
 	}
 	q.changed.Broadcast()
 	q.mutex.Unlock()

@@ -97,6 +97,19 @@ func (s *sessionInput) trimBuffers() bool {
 	return true
 }
 
+// shrinkBuffers leaves the buffers no spare capacity, unless plaintext is unread. It returns their size.
+func (s *sessionInput) shrinkBuffers() (retainedBytes int) {
+	if s == nil {
+		return 0
+	}
+	if s.plaintext.Len() == 0 {
+		s.plaintext.Reset(nil)
+		resizeBuffer(s.ciphertext, s.ciphertext.Len())
+	}
+	resizeBuffer(s.handshake, s.handshake.Len())
+	return s.ciphertext.Cap() + s.handshake.Cap()
+}
+
 // resizeBuffer moves the content of buffer to a new allocation of capacityBytes.
 func resizeBuffer(buffer *bytes.Buffer, capacityBytes int) {
 	*buffer = *bytes.NewBuffer(append(make([]byte, 0, capacityBytes), buffer.Bytes()...))

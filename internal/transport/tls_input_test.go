@@ -124,6 +124,34 @@ func TestStreamKeepsAtMostOneRecord(t *testing.T) {
 	})
 }
 
+func TestShrunkStreamKeepsOnlyItsUnreadInput(t *testing.T) {
+	requireSessionInput(t)
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		secured, plaintext := newTLSFixture(t), newPayload(1, 2*largestRecordBytes)
+		listener, err := f.network.Host("server").Listen(serverAddress)
+		requireError(t, err, nil)
+		defer listener.Close()
+		go func() {
+			sender := f.dialRecordSender(t, secured, (*tls.Conn).Handshake)
+			sender.encryptPlaintext(plaintext)
+			sender.sendCiphertext(sender.ciphertext.Len())
+		}()
+		conn, err := NewTLSListener(listener, secured.server, fdlimit.HTTPPort, nil).Accept()
+		requireError(t, err, nil)
+		defer conn.Close()
+		for index, part := range [][]byte{plaintext[:10], plaintext[10:largestRecordBytes], plaintext[largestRecordBytes:]} {
+			received := make([]byte, len(part))
+			_, err := io.ReadFull(conn, received)
+			requireError(t, err, nil)
+			requireEqual(t, "is_plaintext_intact", bytes.Equal(received, part), true)
+			if size := conn.(*TLSStream).ShrinkInput(); index == 0 && size < largestRecordBytes || index == 2 && size > 0 {
+				t.Errorf("retained_bytes=%d after part %d", size, index)
+			}
+		}
+		time.Sleep(time.Second)
+	})
+}
+
 func TestIncompleteRecordsAreChargedAndBounded(t *testing.T) {
 	requireSessionInput(t)
 	runSimulated(t, func(t *testing.T, f *fixture) {

@@ -68,6 +68,9 @@ func (s *TLSStream) Read(buffer []byte) (int, error) {
 	}
 }
 
+// ShrinkInput precedes a long time without a Read. It returns the memory that the unread input still takes.
+func (s *TLSStream) ShrinkInput() (retainedBytes int) { return s.input.shrinkBuffers() }
+
 // NetConn returns the connection that the listener has wrapped.
 func (s *TLSStream) NetConn() net.Conn { return s.socket.Conn }
 

@@ -1,6 +1,6 @@
 # One host's TLS handshakes lock out or delay other hosts
 
-**Found by** the model-run test of the clients, and reproduced with real processes. **Fixed for slow handshakes of another host. Open for a flood, and for clients at the same address.**
+**Found by** the model-run test of the clients, and reproduced with real processes. **Fixed for other hosts. Clients at the same address can still wait.**
 
 **How it showed.** One address kept 5,000, 2,500 and 500 connections on a gateway's three ports. Each sent a complete ClientHello, and was opened again when it was closed. All 20 `kvgate put`s from
 another address failed. With 1,500 connections that sent their token 1.2 s after the handshake, the slowest put took 0.9 and 1.3 s in two runs.
@@ -18,9 +18,15 @@ those runs included the first failed attempt. The gateway had two threads, on fo
 - Closing the overflow whenever the queue had been in use for 1 s made the flood reconnect 7,000 times a second. Puts from the flood's own address, which had passed beside a flood of the binary port alone, then failed in 4 of 30.
 - A reserve for up to 8 handshakes per address was too small for 10 commands that started together.
 
-**What remains.** [Turns by host](../http-overhead.md) did not help either. The flood still fails all 20 puts. Before the key exchange it cannot be told from a proxy's reconnecting clients, so it needs a rate limit in front of the port.
-A client at the address of slow handshakes waits up to 2 s for a slot.
+- [Turns by host](../http-overhead.md) alone still failed all 20 puts. A connection got its turn only after it had left the kernel's queue, and the port held 6,600 goroutines, whose stacks took half of the CPU time to collect.
+- A queue by host with a fixed length of 312, which passed its overflow on to the port, failed 7.
 
-**Tests.** `TestSlowHandshakesDelayNoOtherHost`. Expected to fail: `TestExpectedFailureSlowHandshakesDelayTheirOwnHost` and `test/knownissues/security/check_handshake_flood.py`.
+**Fix for the flood** (`transport/handshake_queue.go`). One goroutine empties the kernel's queue into a queue per host, where a connection holds only its descriptor. The port takes from the hosts in turn, and
+skips a host while 64 of its connections wait for the server. The queue may use the descriptors of the port's share that the port does not. Beyond that it closes only connections of a host with such a backlog, so a
+pause still resets nobody. No put of 20 failed in two runs, and in the timed one they took 0.2 to 0.9 s. The gateway peaked at 188 MiB, and still used 1.7 of its 2 CPUs for the flood's handshakes.
 
-**Cost.** Up to 64 more handshakes per port. Not measured.
+**What remains.** A client at the address of 512 slow handshakes waits up to 2 s for a slot. Nothing tells those from slow real clients, so a shorter grace period would reset these.
+
+**Tests.** `TestSlowHandshakesDelayNoOtherHost`, `TestBacklogOfOneHostStaysOutsideThePortAndDelaysNoOtherHost`. Expected to fail: `TestExpectedFailureSlowHandshakesDelayTheirOwnHost`.
+
+**Cost.** Up to 64 more handshakes per port, and a hand-off between goroutines for each TLS connection. Not measured.

@@ -1,6 +1,6 @@
 # Actions of HTTP clients without action headers break in a burst
 
-**Found by** the model-run test of overload. **Open.**
+**Found by** the model-run test of overload. **Halved by [inferring actions from connections](../http-actions.md), and otherwise open.**
 
 **Symptom.** In `burst-http-retries`, about 17% of the admitted actions fail after a write, and a refused stage takes 250 ms at p99. The scenario had no targets. It has them now, and misses them.
 
@@ -27,7 +27,5 @@ It also let a flood on one key run as actions of 64 requests, until tenants with
 **What a gateway cannot know.** About 5% of the steps went to another gateway than the step before, because the pool had swapped connections. That gateway has seen nothing of the action, so the step and a new action are the same input, and
 a third of those steps were refused. With 11 later steps, that alone fails more than a tenth of the actions. A bound of 1% needs the action headers, or state that the gateways share.
 Nor can a stopped process refuse quickly, or keep a client from sending its retry on the same connection without closing it.
-
-**Not tried.** Inferring from the connection alone, which needs no decoding.
 
 **Test.** `test/knownissues/overload/check_http_retries.py`, which is expected to fail.
