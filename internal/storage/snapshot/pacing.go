@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,9 +16,9 @@ const (
 	maxYieldBytesPerSecond, yieldDivisor = 16 << 20, 8
 	// rateGrowth is the factor per latencyWindow after a repair's first congestion. It doubles the rate in 3 s.
 	rateGrowth = 1.125
-	// bytesPerIdleCPU bounds the outgoing rate beside foreground traffic, in bytes per second. That takes about a sixth
+	// bytesPerIdleCPU bounds the outgoing rate beside foreground traffic, in bytes per second. That takes about a third
 	// of the CPU. The mean latency shows a lack of CPU only after the tail has doubled (journal/repair-speed.md).
-	bytesPerIdleCPU = 56 << 20
+	bytesPerIdleCPU = 96 << 20
 	// incomingRateFactor lets a node receive from both other voters of its shards at their full rates.
 	incomingRateFactor = 2
 	// The rate stays within maxRateHeadroom times the recent throughput, or halving it would not slow the transfers.
@@ -37,6 +38,9 @@ const (
 	firstChunkBytes, minLinkChunkBytes = 16 << 10, 4 << 10
 	// transferMemory bridges the gaps between the snapshots of one repair.
 	transferMemory = 3 * time.Second
+	// A latency that lasts for settledWindowCount windows, while snapshots cost little, is the baseline at once.
+	// The requests of a rebuilt node take many times as long once it leads shards.
+	settledWindowCount = 4
 	// maxLatencyRatio leaves a margin to the target of 1.5, because the tail grows faster than the mean.
 	maxLatencyRatio = 1.25
 )
@@ -147,6 +151,10 @@ type latencyMonitor struct {
 	windowCPUTime time.Duration
 	// baseline is 0 before the first window with enough requests.
 	baseline float64
+	// previousMean is that of the last window with enough requests.
+	previousMean float64
+	// undisturbedMeans has the means of the latest windows, with 0 for one that snapshots may have delayed.
+	undisturbedMeans [settledWindowCount]float64
 }
 
 func (m *latencyMonitor) observeRequest(duration time.Duration) {
@@ -162,20 +170,28 @@ func (m *latencyMonitor) closeWindow(isUndisturbed bool) (hasForeground, isEleva
 		return false, false
 	}
 	mean := float64(total) / float64(count)
+	copy(m.undisturbedMeans[1:], m.undisturbedMeans[:])
+	if m.undisturbedMeans[0] = 0; isUndisturbed {
+		m.undisturbedMeans[0] = mean
+	}
 	if m.baseline == 0 {
 		m.baseline = mean
-	} else if isUndisturbed {
+	} else if isUndisturbed || maxLatencyRatio*mean < m.baseline {
 		// The bound keeps one stall, such as the failover before a repair, out of the baseline.
 		m.baseline += (min(mean, 2*m.baseline) - m.baseline) * float64(latencyWindow) / float64(latencyBaselineTime)
 	}
-	return true, mean > maxLatencyRatio*m.baseline
+	m.baseline = max(m.baseline, slices.Min(m.undisturbedMeans[:]))
+	// One slow window, as after a change of leader, would cost the transfers 4 s of their rate.
+	isElevated = min(mean, m.previousMean) > maxLatencyRatio*m.baseline
+	m.previousMean = mean
+	return true, isElevated
 }
 
 // ObserveRequest takes the duration of a foreground request.
 func (t *Transfers) ObserveRequest(duration time.Duration) { t.latency.observeRequest(duration) }
 
 // SampleLatency runs once per tick, with the CPU time of the process divided by its CPU count. It reports whether snapshots
-// or restores seem to delay requests, or the compactions that requests need.
+// or restores seem to delay requests, or compactions that limit the write rate.
 func (t *Transfers) SampleLatency(now, cpuTime time.Duration) (isDelayed bool) {
 	monitor := &t.latency
 	if t.restores.hasLoaded.Swap(false) || t.isTransferring() {
@@ -195,5 +211,5 @@ func (t *Transfers) SampleLatency(now, cpuTime time.Duration) (isDelayed bool) {
 	t.pacer.observeIdleCPUs((1-utilization)*float64(t.config.CPUCount), hasForeground)
 	t.pacer.updateRate(time.Now(), isTransferring, hasForeground)
 	t.restores.hasForeground.Store(hasForeground)
-	return isTransferring && hasForeground && (isElevated || t.config.Store.HasBacklog())
+	return isTransferring && hasForeground && (isElevated || t.config.Store.IsCompactionSaturated())
 }
