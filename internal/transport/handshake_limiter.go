@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	handshakeCost = 500
 	// maxHandshakeWait bounds the backlog of a burst. One idle CPU serves the handshakes of a full port in that time.
 	maxHandshakeWait = 5 * time.Second
+	// firstRecordTimeout is how long after its first read a connection without a complete record stops delaying its host.
+	firstRecordTimeout = time.Millisecond
 	// maxHandshakeCount bounds the connections of one listener that are in their handshake. On the binary port, that includes the token.
 	maxHandshakeCount = 512
 	// maxWorkingHandshakeCount is slotPool.maxWorkingCount for them.
@@ -74,6 +77,7 @@ func (l *handshakeLimiter) acceptGuarded() (net.Conn, *handshakeGuard, error) {
 	}
 	g := &handshakeGuard{limiter: l, maxWait: maxHandshakeWait - time.Since(queued.queuedAt)}
 	g.started.host, g.large.host = queued.host.name, queued.host.name
+	g.endFirstDelay = sync.OnceFunc(func() { l.countDelayed(g.started.host, -1, false) })
 	g.ctx, g.cancel = context.WithCancel(context.Background())
 	return queued.conn, g, nil
 }
@@ -82,8 +86,9 @@ func (l *handshakeLimiter) acceptGuarded() (net.Conn, *handshakeGuard, error) {
 type handshakeGuard struct {
 	limiter        *handshakeLimiter
 	started, large slot
-	// hasRead is set by the first read, or else by the end of the connection.
-	hasRead atomic.Bool
+	// endFirstDelay ends the delay with which the hostQueue has passed the connection on. It may be repeated.
+	endFirstDelay func()
+	hasRead       bool
 	// maxWait is what the hostQueue has left of maxHandshakeWait.
 	maxWait time.Duration
 	// isReleased is set once the connection has authenticated or is closed.
@@ -103,19 +108,16 @@ func (g *handshakeGuard) readCiphertext(socket net.Conn, buffer []byte) (int, er
 	if err := g.checkBuffered(); err != nil {
 		return 0, err
 	}
-	g.recordFirstRead()
+	if g != nil && !g.hasRead {
+		g.hasRead = true
+		time.AfterFunc(firstRecordTimeout, g.endFirstDelay)
+	}
 	g.startGracePeriod()
 	size, err := socket.Read(buffer)
 	if g.recordCiphertext(size); g != nil && size > 0 && !g.isReleased.Load() && !g.acquireSlots(socket, buffer[:size]) {
 		return 0, net.ErrClosed
 	}
 	return size, err
-}
-
-func (g *handshakeGuard) recordFirstRead() {
-	if g != nil && !g.hasRead.Load() && !g.hasRead.Swap(true) {
-		g.limiter.countDelayed(g.started.host, -1)
-	}
 }
 
 // startGracePeriod precedes each wait for the peer.
@@ -145,10 +147,11 @@ func (g *handshakeGuard) acquireSlots(socket net.Conn, received []byte) bool {
 }
 
 // waitToStart reports whether the connection has got its turn and its started slot.
-func (g *handshakeGuard) waitToStart(socket net.Conn) bool {
+func (g *handshakeGuard) waitToStart(socket net.Conn) (hasStarted bool) {
 	host := g.started.host
-	g.limiter.countDelayed(host, 1)
-	defer g.limiter.countDelayed(host, -1)
+	g.limiter.countDelayed(host, 1, false)
+	g.endFirstDelay()
+	defer func() { g.limiter.countDelayed(host, -1, hasStarted) }()
 	isTurn, _ := g.limiter.scheduler.Wait(g.ctx, quota.Work{Tenant: host, Cost: handshakeCost, MaxWait: g.maxWait})
 	return isTurn && g.limiter.started.acquire(&g.started, func() {
 		_ = socket.Close()
@@ -182,7 +185,7 @@ func (g *handshakeGuard) releaseSlots(isAuthenticated bool) {
 // recordClose follows the connection's end. It may be repeated.
 func (g *handshakeGuard) recordClose() {
 	if g != nil && !g.isClosed.Swap(true) {
-		g.recordFirstRead()
+		g.endFirstDelay()
 		g.releaseSlots(false)
 		g.limiter.recordClose()
 	}

@@ -40,6 +40,9 @@ type remoteHost struct {
 	// queued has values of type *queuedConn, the next one first.
 	queued       list.List
 	delayedCount int
+	// hasVacancy lets one connection replace a handshake that has started. A backlog can be far above maxDelayedPerHost, because
+	// a connection is not delayed until its first record arrives, and the newest connection must not wait for all of that.
+	hasVacancy bool
 	// element belongs to owner, or both are nil.
 	owner   *list.List
 	element *list.Element
@@ -90,12 +93,12 @@ func (q *hostQueue) addConnection(conn net.Conn, err error) bool {
 }
 
 // pushLocked keeps the order of arrival, so that connections which are renewed at a full port cannot overtake a real client.
-// In a backlog the newest goes first, as in the scheduler of the handshakes.
+// In a backlog the newest goes first, as in the scheduler of the handshakes. Its count dips after each round of turns.
 func (q *hostQueue) pushLocked(conn net.Conn) {
 	name, _, _ := net.SplitHostPort(conn.RemoteAddr().String()) // The addresses without a port share "".
 	host := q.openHostLocked(name)
 	queued := &queuedConn{conn: conn, host: host, queuedAt: time.Now()}
-	if queued.element = host.queued.PushBack(queued); host.delayedCount >= maxDelayedPerHost {
+	if queued.element = host.queued.PushBack(queued); host.delayedCount >= maxDelayedPerHost/2 {
 		host.queued.MoveToFront(queued.element)
 	}
 	queued.expiry = time.AfterFunc(maxHandshakeWait, func() {
@@ -151,7 +154,7 @@ func (q *hostQueue) updateHostLocked(host *remoteHost) {
 	owner := &q.ready
 	if host.queued.Len() == 0 {
 		owner = nil
-	} else if host.delayedCount >= maxDelayedPerHost {
+	} else if host.delayedCount >= maxDelayedPerHost && !host.hasVacancy {
 		owner = &q.backlogged
 	}
 	if host.owner != owner {
@@ -168,12 +171,13 @@ func (q *hostQueue) updateHostLocked(host *remoteHost) {
 	q.changed.Broadcast()
 }
 
-// countDelayed adds delta to the connections of a host that wait for the server.
-func (q *hostQueue) countDelayed(name string, delta int) {
+// countDelayed adds delta to the connections of a host that wait for the server. hasStarted means that one has got its slot.
+func (q *hostQueue) countDelayed(name string, delta int, hasStarted bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	host := q.openHostLocked(name)
 	host.delayedCount += delta
+	host.hasVacancy = host.hasVacancy || hasStarted
 	q.updateHostLocked(host)
 }
 
@@ -187,6 +191,7 @@ func (q *hostQueue) acceptNext() (*queuedConn, error) {
 			queued := element.Value.(*remoteHost).queued.Front().Value.(*queuedConn)
 			q.ready.MoveToBack(element)
 			queued.host.delayedCount++
+			queued.host.hasVacancy = false
 			q.removeLocked(queued)
 			return queued, nil
 		}

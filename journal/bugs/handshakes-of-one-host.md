@@ -23,7 +23,7 @@ those runs included the first failed attempt. The gateway had two threads, on fo
 
 **Fix for the flood** (`transport/handshake_queue.go`). One goroutine empties the kernel's queue into a queue per host, where a connection holds only its descriptor. The port takes from the hosts in turn, and
 skips a host while 64 of its connections wait for the server. The queue may use the descriptors of the port's share that the port does not. Beyond that it closes only connections of a host with such a backlog, so a
-pause still resets nobody. No put of 20 failed in two runs, and in the timed one they took 0.2 to 0.9 s. The gateway peaked at 188 MiB, and still used 1.7 of its 2 CPUs for the flood's handshakes.
+pause still resets nobody. No put of 20 failed in three runs, and in the two timed ones they took 0.06 to 0.9 s. The gateway peaked at 188 MiB, and still used 1.7 to 1.9 of its 2 CPUs for the flood's handshakes.
 
 **What remains.** A client at the address of 512 slow handshakes waits up to 2 s for a slot. Nothing tells those from slow real clients, so a shorter grace period would reset these.
 
