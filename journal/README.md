@@ -11,6 +11,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Configuring the peers](peers.md)
 - [Width: every operation at every size](width.md)
 - [Scaling to a fleet](scaling.md)
+- [What fails first in a larger fleet](larger-fleets.md)
 - [The rehearsal on 24 storage machines](rehearsal.md)
 - [Data beyond memory](large-data.md)
 - [Cold reads and a deep level 0](cold-reads.md)
@@ -123,6 +124,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Security](security.md)
 - [A revocation holds for gateways that the command cannot wait for](revocation-fails-closed.md)
 - [Observability](observability.md)
+- [Usage by tenant and namespace](tenant-usage.md)
 - [Packaging and rolling updates](packaging.md)
 - [Reopening a local cluster after one disk is wiped](local-cluster.md)
 
