@@ -108,7 +108,8 @@ gave concurrency ratios of 1.15 and 1.16, as before.
 
 **Probes of storage nodes** grew with the fleet. Every gateway probed each suspect and two of its peers every 50 ms, and on machines with uneven steal time there is always a suspect. With 600 gateways it would have got 12,000 probes a second,
 which alone makes such a node slow. A longer interval would have delayed the eviction in proportion, so a sample of 15 gateways now judges the nodes. A sample for each node was rejected: when every node looks slow now and then, it sends as many probes
-as before. The other gateways still probe a node that leaves a request waiting for 100 ms, to learn of a broken link. While the storage nodes run beb1449a and the gateways do not, a fleet of 30 or more gateways cannot evict a node.
+as before. The other gateways still probe a node that leaves a request waiting for 100 ms, to learn of a broken link. At first they did so on every tick and for every such node, which in an overload
+would have doubled their frames. Now it is one outlier per tick. While the storage nodes run beb1449a and the gateways do not, a fleet of 30 or more gateways cannot evict a node.
 
 **Raft's one-way connections** got a TCP acknowledgement for nearly every message. Turning `TCP_QUICKACK` off after each read had [gained no CPU time](wake-ups.md#what-did-not-work) on loopback. Before each read, it cuts
 those acknowledgements from 9.7 to 6.5 per action at the target's rate per connection. Linux acknowledges every second small segment whatever the option, so half is the limit. One connection for both

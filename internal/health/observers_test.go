@@ -27,6 +27,26 @@ func TestObserversAreAStableSampleOfEachZone(t *testing.T) {
 	}
 }
 
+func TestPassiveProberAddsFewProbesToAnOverload(t *testing.T) {
+	for slowCount, expectedCount := range map[int]int{1: 3, 40: 20, 120: 0} {
+		prober, samples, probeCount := Prober{IsPassive: true}, make([]NodeSample, 120), 0
+		for index := range samples {
+			if samples[index] = (NodeSample{ID: uint64(index + 1), CallDelay: time.Millisecond}); index < slowCount {
+				samples[index].CallDelay = 2 * longDelay
+			}
+		}
+		for now := time.Second; now < 2*time.Second; now += ProbeInterval {
+			for _, nodeID := range prober.ScheduleProbes(now, samples, nil) {
+				prober.RecordProbe(now, nodeID, true)
+				probeCount++
+			}
+		}
+		if probeCount != expectedCount {
+			t.Errorf("slow_count=%d: probe_count=%d in a second, expected %d", slowCount, probeCount, expectedCount)
+		}
+	}
+}
+
 func TestPassiveProberProbesOnlyForItsOwnLongWaits(t *testing.T) {
 	prober := Prober{IsPassive: true}
 	samples := []NodeSample{

@@ -100,7 +100,9 @@ func (i *probeSession) isInDoubt(now time.Duration) bool {
 // in RecordProbe. nodes has all storage nodes, and listPeers returns those that share a shard with one.
 func (p *Prober) ScheduleProbes(now time.Duration, nodes []NodeSample, listPeers func(nodeID uint64) []uint64) (nodeIDs []uint64) {
 	p.updateTargets(now, nodes)
-	if !p.IsPassive {
+	if p.IsPassive {
+		p.probeStalledNode(now, nodes)
+	} else {
 		p.startProbeSessions(now, nodes)
 	}
 	for _, node := range nodes {
@@ -155,11 +157,34 @@ func (p *Prober) updateTargets(now time.Duration, nodes []NodeSample) {
 			p.targets[node.ID] = sampled
 		}
 		sampled.sampledAt = now
-		sampled.isDue = sampled.isDue || node.CallDelay >= MaxCallDelay || p.IsPassive && node.CallDelay >= longDelay
+		sampled.isDue = sampled.isDue || node.CallDelay >= MaxCallDelay
 	}
 	if len(p.targets) > len(nodes) {
 		maps.DeleteFunc(p.targets, func(_ uint64, known *target) bool { return known.sampledAt != now })
 	}
+}
+
+// probeStalledNode selects at most one node, and none if all are slow, so that the probes add little to an overload.
+func (p *Prober) probeStalledNode(now time.Duration, nodes []NodeSample) {
+	var slowest NodeSample
+	p.delays = p.delays[:0]
+	for _, node := range nodes {
+		if node.CallDelay > 0 {
+			p.delays = append(p.delays, node.CallDelay)
+		}
+		if node.CallDelay > slowest.CallDelay && now-p.targets[node.ID].sentAt >= MaxCallDelay {
+			slowest = node
+		}
+	}
+	if slowest.CallDelay >= longDelay && isOutlier(slowest.CallDelay, p.computeReferenceDelay()) {
+		p.targets[slowest.ID].isDue = true
+	}
+}
+
+// computeReferenceDelay needs at least one of p.delays. The worst node is no reference for itself, which matters if few have traffic.
+func (p *Prober) computeReferenceDelay() time.Duration {
+	slices.Sort(p.delays)
+	return computeLowerMedian(p.delays[:len(p.delays)-1])
 }
 
 // startProbeSessions starts or prolongs those that storage nodes ask for, and those of the nodes whose
@@ -189,9 +214,7 @@ func (p *Prober) startProbeSessions(now time.Duration, nodes []NodeSample) {
 	if len(delayed) == 0 {
 		return
 	}
-	// The worst node is no reference for itself, which matters if few nodes have traffic.
-	slices.Sort(p.delays)
-	referenceDelay := computeLowerMedian(p.delays[:len(p.delays)-1])
+	referenceDelay := p.computeReferenceDelay()
 	slices.SortFunc(delayed, func(left, right NodeSample) int { return cmp.Compare(right.CallDelay, left.CallDelay) })
 	for _, node := range delayed {
 		suspect, hasCapacity := p.targets[node.ID], undecidedCount < maxUndecidedCount
