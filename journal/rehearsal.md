@@ -61,3 +61,42 @@ The p50 was back at its baseline 2 s after the burst. But no event was followed 
 - **Nearly every cache read that missed** found no entry at all. Few were invalidated.
 - In the drill itself: a fetch of all machines' files exceeded its size limit, so the generators' results must be fetched alone. All faults must be in one zone, or shards lose their quorum.
 
+
+## Second run: commit 6b3775d2
+
+It has local shedding, the release of leaderships, and the [fewer probes, connections and pushes](scaling.md). The machines were others, and the host withheld more: 17% of
+the storage machines' time and 14% of the gateways' during the events, against 14% and 9%. So the two runs are no controlled comparison.
+No answer was wrong in 72,473 operations of the histories and 3.1 million compared reads.
+
+| Offered actions/s | 335 | 670 | 1,005 | 1,340 | 1,608 | 1,943 | 2,278 | 2,680 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Unsuccessful | 0 | 0 | 0 | 2.9% | 0.4% | 0.5% | 0.06% | 1.3% |
+| Action p50, ms | 150 | 136 | 140 | 236 | 317 | 385 | 549 | 856 |
+| Action p99, ms | 453 | 428 | 430 | | 2,540 | 2,261 | 2,408 | |
+| Data frames per action | 172 | 143 | 130 | 139 | 136 | 130 | 125 | 120 |
+| Probe and heartbeat frames per action | 63 | 32 | 22 | 20 | 14 | 12 | 10 | 9 |
+| Cache hit ratio | 0.63 | 0.68 | 0.74 | 0.69 | 0.67 | 0.68 | 0.68 | 0.66 |
+| A shared write: p50, p99, ms | 48, 136 | 52, 153 | 52, 154 | 87, 426 | 116, 494 | 130, 549 | 170, 610 | 264, 721 |
+
+The capacity was 1,005 actions/s, so 2M calls/s would need 640 server cores, against the target of 250. At 2,278 actions/s, which would be 280 cores, 99.9% succeeded but p99 was 2.4 s.
+Part of that tail belongs to the generators: at that rate, three whose machines lost over half of their time had 1.7 to 2.9 s as the median of each second's p99, and the other 29 had 0.9 to 1.4 s.
+
+The drill's baseline had a p50 of 201 ms and a p99 of 950 ms, with 0.4% refused. That high baseline makes its recovery bound easier to meet than the first run's.
+
+| Event | Actions until the next one | Refused | Failed | Concurrency ratio | Recovery |
+| --- | --- | --- | --- | --- | --- |
+| The burst; goodput 2,964 | 154,622 | 41,763 | 1 | 1.15 | 7 s |
+| The configuration | 35,167 | 0 | 0 | 1.13 | 0 s |
+| A storage machine is destroyed | 39,960 | 1 | 0 | 1.16 | 0 s |
+| The power loss | 44,901 | 1,736 | 0 | 1.17 | Not met |
+| The clock step | 36,961 | 488 | 0 | 1.16 | Not met |
+| The zone is cut off | 109,737 | 1,231 | 24 | 1.25 | 3 s |
+
+Most of the remaining refusals came as spikes of 100 to 300 in one second, which is too many for one node's users. The suspected cause is that a node which gains leaderships sees a surge, and
+so sheds all actions alike for a second. A node now does that only if most of its peers see the surge too.
+
+One attempt was wasted because `--start` was 8 s away and the preload needs 11.
+
+## Third run
+
+One question remains: what does the release of leaderships gain by itself on these machines, where it also concentrates the load on fewer nodes? Only alternating runs on the same machines can tell.

@@ -22,7 +22,8 @@ type Controller struct {
 	config Config
 	report atomic.Pointer[Report]
 	// tolerance is the result of GetTolerance.
-	tolerance atomic.Int64
+	tolerance      atomic.Int64
+	arePeersSteady atomic.Bool
 
 	mutex       sync.Mutex
 	windowStart time.Time

@@ -20,10 +20,14 @@ func (t *startTable) record(info *RequestInfo) (isLocal bool) {
 	return *slot == info.ActionID
 }
 
+// SetPeersSteady records whether most peers are offered no more than usual. A surge then concerns this server alone,
+// as when it has just gained leaderships.
+func (c *Controller) SetPeersSteady(arePeersSteady bool) { c.arePeersSteady.Store(arePeersSteady) }
+
 // computeLocalShareLocked returns 0, which sheds all actions alike, in two cases. Compactions are also for a follower's writes.
-// And the first server that detects a surge must protect the others, until they have detected it too.
+// And the first server that a common surge overloads must protect the others, until they have detected it too.
 func (c *Controller) computeLocalShareLocked(now time.Time, report *Report) float32 {
-	if report.HasDebt || c.demand.isSurging() && now.Sub(c.overloadedAt) < ReportLifetime {
+	if report.HasDebt || c.demand.isSurging() && !c.arePeersSteady.Load() && now.Sub(c.overloadedAt) < ReportLifetime {
 		return 0
 	}
 	return float32(c.demand.recent.offeredLocalCost / max(c.demand.recent.offeredCost, 1))

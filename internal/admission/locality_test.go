@@ -57,3 +57,26 @@ func TestReportHasTheLoadShareOfLocalActions(t *testing.T) {
 		t.Fatalf("report=%+v, expected LocalShare=0 with a compaction debt", report)
 	}
 }
+
+func TestOnlyACommonSurgeShedsAllActionsAlikeAtFirst(t *testing.T) {
+	for arePeersSteady, expectedShare := range map[bool]float32{false: 0, true: 1} {
+		controller, now := New(Config{}), time.Now()
+		controller.SetPeersSteady(arePeersSteady)
+		actionID := uint64(0)
+		startAction := func(interval, delay time.Duration) {
+			now = now.Add(interval)
+			actionID += 2
+			controller.RecordWork(now, &RequestInfo{ActionID: actionID}, Work{Calls: 1})
+			controller.ObserveDelay(now, Reads, delay)
+		}
+		for range 5000 {
+			startAction(time.Millisecond, time.Millisecond)
+		}
+		for count := 0; count < 5000 && controller.GetReport() == nil; count++ {
+			startAction(time.Millisecond/5, time.Duration(count)*time.Millisecond/2)
+		}
+		if report := controller.GetReport(); report == nil || report.LocalShare != expectedShare {
+			t.Errorf("are_peers_steady=%t: report=%+v, expected LocalShare=%g", arePeersSteady, report, expectedShare)
+		}
+	}
+}

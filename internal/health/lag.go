@@ -10,6 +10,8 @@ const (
 	lagWindow = 500 * time.Millisecond
 	// keptPerStep is the fraction of its leaderships that a lagging node keeps at each step.
 	keptPerStep = 0.75
+	// maxStepCount is the step that releases all that remain.
+	maxStepCount = 8
 	// lagHysteresis divides the delay that is an outlier once a node lags. It would otherwise stay just below that delay.
 	lagHysteresis = 3
 	// maxThroughputRatio is how much more than its peers a node may serve and still count as slower, not as busier.
@@ -29,6 +31,8 @@ func (m *Monitor) observeLag(now time.Duration, sample Sample, peers []Peer) {
 	interval, lag := m.config.TickInterval, &m.lag
 	m.status.QueueDelay = time.Duration(updateMean(float64(m.status.QueueDelay), float64(sample.QueueDelay), interval, lagWindow))
 	m.status.Throughput = updateMean(m.status.Throughput, sample.Throughput, interval, lagWindow)
+	m.status.IsDemandSteady = sample.IsDemandSteady
+	m.status.ArePeersSteady = holdsForMost(peers, func(peer Status) bool { return peer.IsDemandSteady })
 	outlierSample, delay := 0.0, sample.QueueDelay
 	if lag.episode.condition != Healthy {
 		delay *= lagHysteresis
@@ -48,7 +52,10 @@ func (m *Monitor) observeLag(now time.Duration, sample Sample, peers []Peer) {
 	m.status.ReleasedFraction = 0
 	if lag.episode.condition != Healthy {
 		stepCount := (lag.episode.faultTime + lagWindow/2) / lagWindow
-		m.status.ReleasedFraction = 1 - math.Pow(keptPerStep, float64(stepCount))
+		m.status.ReleasedFraction = 1
+		if stepCount < maxStepCount {
+			m.status.ReleasedFraction -= math.Pow(keptPerStep, float64(stepCount))
+		}
 	}
 }
 

@@ -32,6 +32,17 @@ func TestReleaseGrowsWithTheLagAndEndsAfterProbation(t *testing.T) {
 	f.requireReleaseAfter(time.Second, 5*time.Millisecond, 0.5, 0.6)
 	f.requireReleaseAfter(minProbation-time.Second, time.Millisecond, 0.5, 0.6)
 	f.requireReleaseAfter(2*time.Second, time.Millisecond, 0, 0)
+	f.requireReleaseAfter(5*time.Second, 20*time.Millisecond, 1, 1)
+}
+
+func TestPeersAreSteadyIfMostAre(t *testing.T) {
+	f := newMonitorFixture(t)
+	for index, expected := range []bool{false, true} {
+		f.peers[index].Status.IsDemandSteady = true
+		if f.advanceBy(testTickInterval); f.status.ArePeersSteady != expected {
+			t.Errorf("ArePeersSteady=%t with %d of 2 steady peers, expected %t", !expected, index+1, expected)
+		}
+	}
 }
 
 func TestLoadAndPausesReleaseNothing(t *testing.T) {

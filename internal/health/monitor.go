@@ -67,6 +67,8 @@ type Status struct {
 	// QueueDelay and Throughput are moving averages of those in Sample.
 	QueueDelay time.Duration
 	Throughput float64
+	// IsDemandSteady is that of Sample. ArePeersSteady means that it holds for most peers, and heartbeats omit it.
+	IsDemandSteady, ArePeersSteady bool
 	// ReleasedFraction is how many of its leaderships the node gives up because it lags. It takes no new ones unless that is 0.
 	ReleasedFraction float64
 	// SlowSyncPercent is the part of recent time for which an fsync had been running too long.

@@ -54,6 +54,7 @@ func (n *Node) advanceHealth() {
 	status := h.monitor.UpdateStatus(now, sample, h.peers)
 	h.isDiskSlow.Store(h.monitor.IsDiskSlow())
 	h.mutex.Unlock()
+	n.admission.SetPeersSteady(status.ArePeersSteady)
 
 	if status != *previous {
 		h.status.Store(new(status))
@@ -157,7 +158,7 @@ func (n *Node) addHealth(heartbeat *wire.Heartbeat) {
 	heartbeat.SlowSyncPercent, heartbeat.PeakBlockedMs = status.SlowSyncPercent, uint32(status.PeakBlockedTime.Milliseconds())
 	heartbeat.SyncTimeMs = uint32(status.SyncTime.Milliseconds())
 	heartbeat.QueueDelayUs, heartbeat.Throughput = uint32(status.QueueDelay.Microseconds()), uint32(status.Throughput)
-	heartbeat.ReleasedFraction = float32(status.ReleasedFraction)
+	heartbeat.ReleasedFraction, heartbeat.DemandSteady = float32(status.ReleasedFraction), status.IsDemandSteady
 	if recipient := n.peers.List()[heartbeat.Envelope.ToNodeId]; recipient != nil {
 		state := recipient.GetState()
 		heartbeat.ReportedCondition, heartbeat.LinkStallUs = state.Assessment.ReportedCondition, uint32(state.Link.Stall.Microseconds())

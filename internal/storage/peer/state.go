@@ -58,7 +58,7 @@ func decodeHealth(heartbeat *wire.Heartbeat) health.Status {
 		HasWritePressure: heartbeat.WritePressure != "", HasBacklog: heartbeat.CompactionBacklog,
 		IsCongested: heartbeat.Congested, IsOverloaded: heartbeat.Overloaded, IsSaturated: heartbeat.Saturated,
 		QueueDelay: time.Duration(heartbeat.QueueDelayUs) * time.Microsecond, Throughput: float64(heartbeat.Throughput),
-		ReleasedFraction: float64(heartbeat.ReleasedFraction),
+		ReleasedFraction: float64(heartbeat.ReleasedFraction), IsDemandSteady: heartbeat.DemandSteady,
 		SlowSyncPercent:  heartbeat.SlowSyncPercent, PeakBlockedTime: time.Duration(heartbeat.PeakBlockedMs) * time.Millisecond,
 		SyncTime: time.Duration(heartbeat.SyncTimeMs) * time.Millisecond,
 	}
