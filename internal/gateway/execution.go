@@ -96,9 +96,7 @@ func (e *execution) start(now time.Time) {
 	}
 	e.refuseWritesIfShardIsFullLocked(now)
 	if e.gateway.addExecution(e) {
-		e.lookUpCacheLocked(now)
-		e.startQuorumReadsLocked(now)
-		e.dispatchLocked(now)
+		e.sendAtTurnLocked(now)
 	} else {
 		e.abortLocked("the gateway shut down")
 	}

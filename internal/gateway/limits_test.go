@@ -77,11 +77,42 @@ func TestTenantOutstandingLimit(t *testing.T) {
 		batch.Tenant, batch.ActionInProgress = "limited", true
 		inProgress := c.startCall(batch)
 		advanceTime(time.Millisecond)
-		(<-c.startCall(newTenantRequest("limited", true))).requireCodes(t, wire.CodeOverloaded)
+		// Further ones wait, as long as their timeouts allow.
+		brief := newTenantRequest("limited", true)
+		brief.SetTimeout(20 * time.Millisecond)
+		waiting := c.startCall(newTenantRequest("limited", true))
+		(<-c.startCall(brief)).requireCodes(t, wire.CodeOverloaded)
 		c.network.Resume(formatHost(1))
+		(<-waiting).requireCodes(t, wire.CodeOK)
 		(<-inProgress).requireCodes(t, wire.CodeOK, wire.CodeOK, wire.CodeOK)
 		(<-first).requireCodes(t, wire.CodeOK)
 		(<-other).requireCodes(t, wire.CodeOK)
+		(<-c.startCall(newTenantRequest("limited", false))).requireCodes(t, wire.CodeOK)
+	})
+}
+
+func TestOutstandingLimitCompletesActionsThatWiden(t *testing.T) {
+	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
+		const actionCount, laterCallCount = 20, 50
+		c.configureTenant(&wire.Tenant{Name: "limited", MaxOutstandingCalls: actionCount})
+		c.network.Pause(formatHost(1))
+		var responses []<-chan timedResponse
+		for range actionCount {
+			request := newTenantRequest("limited", true)
+			for len(request.Operations) < laterCallCount {
+				request.Operations = append(request.Operations, newGet(1))
+			}
+			responses = append(responses, c.startCall(request))
+		}
+		advanceTime(time.Millisecond)
+		c.network.Resume(formatHost(1))
+		for _, response := range responses {
+			for _, result := range (<-response).Results[:laterCallCount] {
+				if result.Code != wire.CodeOK && result.Code != wire.CodeNotFound {
+					t.Fatalf("result=%v, expected an answer of the store", result)
+				}
+			}
+		}
 		(<-c.startCall(newTenantRequest("limited", false))).requireCodes(t, wire.CodeOK)
 	})
 }

@@ -126,6 +126,8 @@ type Request struct {
 type Reservation struct {
 	request      Request
 	calls, bytes Charge
+	// turn is set by TakeTurn.
+	turn *turn
 }
 
 // Reserve fills the empty reservation, which the caller must release, or returns a refusal.
@@ -157,6 +159,10 @@ func (r *Reservation) GetBytes() int { return r.request.Bytes }
 func (r *Reservation) Release() {
 	r.calls.Release()
 	r.bytes.Release()
+	if r.turn != nil {
+		r.request.Tenant.endTurn(r.turn)
+		r.turn = nil
+	}
 }
 
 // Cancel ends the reservation of a request that was refused after all. It does not count toward the

@@ -23,17 +23,9 @@ type Quota struct {
 // inProgressQuotaFactor multiplies each limit of a Quota for actions in progress, so that it refuses whole actions.
 const inProgressQuotaFactor = 2
 
-// admitsOutstandingCalls ignores callCount for an action in progress. New actions keep outstandingCalls near the
-// limit, so a large batch would otherwise never fit.
+// admitsOutstandingCalls is true for an action in progress, which waits in Reservation.TakeTurn instead.
 func (q Quota) admitsOutstandingCalls(outstandingCalls, callCount int, isInProgress bool) bool {
-	switch limit := int(q.MaxOutstandingCalls); {
-	case limit == 0 || outstandingCalls == 0:
-		return true
-	case isInProgress:
-		return outstandingCalls < inProgressQuotaFactor*limit
-	default:
-		return outstandingCalls+callCount <= limit
-	}
+	return isInProgress || q.MaxOutstandingCalls == 0 || outstandingCalls == 0 || outstandingCalls+callCount <= int(q.MaxOutstandingCalls)
 }
 
 type namedQuota struct {
@@ -56,6 +48,7 @@ type Tenant struct {
 	// spentCalls is the level of a leaky bucket that drains at the tenant's rate.
 	spentCalls float64
 	drainedAt  time.Time
+	turns      turnQueue
 }
 
 // GetTenant returns the accounts of name, which it does not retain.
@@ -139,7 +132,7 @@ func (t *Tenant) refundQuota(callCount int) {
 // passes once the tenant has waited.
 func (t *Tenant) checkQuotaLocked(now time.Time, quota *namedQuota, outstandingCalls, callCount int, isInProgress bool) *Refusal {
 	if !quota.admitsOutstandingCalls(outstandingCalls, callCount, isInProgress) {
-		return quota.newRefusal(outstandingRetryAfter, "max_outstanding_calls", quota.MaxOutstandingCalls)
+		return quota.newOutstandingRefusal()
 	}
 	rate := float64(quota.MaxCallsPerSecond)
 	if rate == 0 {
@@ -162,6 +155,10 @@ func (t *Tenant) checkQuotaLocked(now time.Time, quota *namedQuota, outstandingC
 
 // outstandingRetryAfter is the hint at Quota.MaxOutstandingCalls, which the next response lifts.
 const outstandingRetryAfter = 20 * time.Millisecond
+
+func (q *namedQuota) newOutstandingRefusal() *Refusal {
+	return q.newRefusal(outstandingRetryAfter, "max_outstanding_calls", q.MaxOutstandingCalls)
+}
 
 func (q *namedQuota) newRefusal(retryAfter time.Duration, key string, limit uint32) *Refusal {
 	return &Refusal{CauseTenantLimit, retryAfter, fmt.Sprintf("tenant %q has reached %s=%d on this gateway", q.name, key, limit)}

@@ -1,42 +1,64 @@
 package quota
 
-import "testing"
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
 
-func TestOutstandingLimitLeavesMarginForActionsInProgress(t *testing.T) {
-	l := New(GatewayLimits)
-	l.SetTenants(map[string]Quota{"limited": {MaxOutstandingCalls: 10}})
-	countAdmitted := func(isInProgress bool) (admittedCount int) {
-		for range 30 {
-			request := Request{Tenant: l.GetTenant("limited"), Calls: 1, IsInProgress: isInProgress}
-			earlyRefusal := request.Tenant.CheckQuota(startTime, 1, isInProgress)
-			refusal := l.Reserve(startTime, request, &Reservation{})
-			if (earlyRefusal == nil) != (refusal == nil) {
-				t.Fatalf("CheckQuota returned %v and Reserve %v, expected one decision", earlyRefusal, refusal)
+func TestActionsInProgressTakeTurnsAboveTheOutstandingLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, requestCount = 10, 30
+		l := New(GatewayLimits)
+		l.SetTenants(map[string]Quota{"limited": {MaxOutstandingCalls: limit}})
+		tenant := l.GetTenant("limited")
+		outcomes := make(chan *Refusal, requestCount)
+		var admitted []*Reservation
+		startRequests := func(isInProgress bool) (startedCount int) {
+			for range requestCount {
+				reservation := &Reservation{}
+				earlyRefusal := tenant.CheckQuota(startTime, 1, isInProgress)
+				refusal := l.Reserve(startTime, Request{Tenant: tenant, Calls: 1, IsInProgress: isInProgress}, reservation)
+				if (earlyRefusal == nil) != (refusal == nil) {
+					t.Fatalf("CheckQuota returned %v and Reserve %v, expected one decision", earlyRefusal, refusal)
+				}
+				if refusal != nil {
+					continue
+				}
+				if admitted = append(admitted, reservation); reservation.TakeTurn(time.Second, func(refusal *Refusal) { outcomes <- refusal }) {
+					startedCount++
+				}
 			}
-			if refusal == nil {
-				admittedCount++
+			return startedCount
+		}
+		expectOutcomes := func(expectedCount int, isRefused bool) {
+			t.Helper()
+			if synctest.Wait(); len(outcomes) != expectedCount {
+				t.Fatalf("%d waits have ended, expected %d", len(outcomes), expectedCount)
+			}
+			for range expectedCount {
+				if refusal := <-outcomes; (refusal != nil) != isRefused {
+					t.Errorf("refusal=%v, expected is_refused=%t", refusal, isRefused)
+				}
 			}
 		}
-		return admittedCount
-	}
-	if newCount, inProgressCount := countAdmitted(false), countAdmitted(true); newCount != 10 || inProgressCount != 10 {
-		t.Errorf("new_count=%d and in_progress_count=%d, expected 10 each", newCount, inProgressCount)
-	}
-}
-
-// It shows a known issue of the README, and fails once that is gone. See journal/bugs/outstanding-quota-splits-action.md.
-func TestExpectedFailureOutstandingLimitRefusesActionsThatWiden(t *testing.T) {
-	const actionCount, laterCallCount = 5, 10
-	l := New(GatewayLimits)
-	l.SetTenants(map[string]Quota{"limited": {MaxOutstandingCalls: 2 * actionCount}})
-	refusedCount := 0
-	for range actionCount {
-		request := Request{Tenant: l.GetTenant("limited"), Calls: laterCallCount, IsInProgress: true}
-		if l.Reserve(startTime, request, &Reservation{}) != nil {
-			refusedCount++
+		if newCount, inProgressCount := startRequests(false), startRequests(true); newCount != limit || inProgressCount != limit {
+			t.Errorf("new_count=%d and in_progress_count=%d, expected %d each", newCount, inProgressCount, limit)
 		}
-	}
-	if refusedCount == 0 {
-		t.Error("refused_count=0, expected refusals of actions whose first stages of one call fit the limit together")
-	}
+		// The last request still waits, so its end frees no turn.
+		admitted[len(admitted)-1].Release()
+		expectOutcomes(0, false)
+		for _, reservation := range admitted[:3] {
+			reservation.Release()
+		}
+		expectOutcomes(3, false)
+		time.Sleep(time.Second)
+		expectOutcomes(requestCount-limit-4, true)
+		for _, reservation := range admitted {
+			reservation.Release()
+		}
+		if newCount, inProgressCount := startRequests(false), startRequests(true); newCount != limit || inProgressCount != limit {
+			t.Errorf("new_count=%d and in_progress_count=%d after every release, expected %d each", newCount, inProgressCount, limit)
+		}
+	})
 }

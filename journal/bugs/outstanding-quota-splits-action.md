@@ -12,8 +12,9 @@
 | 1, 10, 1 | 714, 6,565 | 1,730, 2,293 |
 | 1, 50, 1 | 130, 7,616 | 578, 3,006 |
 
-- **What remains:** actions that widen after their first stage can together pass twice the limit, and are then refused midway. The gateway cannot know their width at admission.
+- **Actions that widen** after their first stage could still pass twice the limit together, because the gateway cannot know their width at admission. Their requests now wait in
+  order, and count as outstanding meanwhile, so no new action starts before they have drained. The general limits on calls and bytes bound that queue.
 - **Rejected:** exempting actions in progress would void the limit for busy Redis connections, which count as in progress, and for any client that sets the flag. Refusing new actions for 40 ms after
-  a midway refusal cut the finished actions fivefold, and raised the share of midway refusals (341 and 736 for 1, 10, 1). Holding such requests in a queue was not tried.
-- **Test:** `ledger.TestOutstandingLimitLeavesMarginForActionsInProgress`, `gateway.TestTenantOutstandingLimit`. `ledger.TestExpectedFailureOutstandingLimitRefusesActionsThatWiden` shows what remains.
-- **Cost:** a tenant can have twice its limit and one batch outstanding.
+  a midway refusal cut the finished actions fivefold, and raised the share of midway refusals (341 and 736 for 1, 10, 1). Limiting only the mean over a second needs no queue, but would leave no bound at any instant; it was not built.
+- **Tests:** `quota.TestActionsInProgressTakeTurnsAboveTheOutstandingLimit`, `gateway.TestTenantOutstandingLimit` and `gateway.TestOutstandingLimitCompletesActionsThatWiden`.
+- **Cost:** a tenant can have twice its limit and one batch running. A client that marks every request as in progress waits instead of being refused.

@@ -12,7 +12,7 @@ const (
 	TaskHeld
 	// TaskCached is a hit in the gateway's cache that waits for its validation.
 	TaskCached
-	// TaskPaced is a large read that waits for its tenant's turn.
+	// TaskPaced is a large read, or a call above max_outstanding_calls, that waits for its tenant's turn.
 	TaskPaced
 	// TaskFinished has its result.
 	TaskFinished
