@@ -66,7 +66,7 @@ func (a *allocation) classifyFlows(table *flowTable, capacity, actionCost float6
 		}
 	}
 	steadyDemand := min(steady.usualDemand, significantRatio*steady.demand)
-	steadyGrowth := steady.computeArrivalGrowth()
+	steadyGrowth := max(steady.computeArrivalGrowth(), steady.demand/(steady.usualDemand+actionCost))
 	// At the start of a general burst, only the sum of the other flows shows that they grow too.
 	if a.grownDemand > 0 && steadyDemand*(steadyGrowth-1) < max(grownExcess, steadyDemand)/2 && steadyDemand < capacity+a.floor {
 		a.spareSteadyFlows(capacity)

@@ -31,6 +31,8 @@ type Controller struct {
 	delays      [resourceCount]delayMeter
 	// timeoutSlack averages 1 - minDelayLimit/limit over the requests, where limit is what a request's timeout allows.
 	timeoutSlack decayingMean
+	// urgency averages the inverse of the requests' remaining seconds.
+	urgency decayingMean
 	// callerTolerance averages Work.Tolerance, and usualCallerTolerance is its last value on the healthy server.
 	callerTolerance      decayingMean
 	usualCallerTolerance float64
@@ -94,6 +96,7 @@ func (c *Controller) RecordWork(now time.Time, info *RequestInfo, work Work) {
 	}
 	c.flows.record(info, cost, starts, offeredCount*c.windowWeight)
 	c.timeoutSlack.add(timeoutSlack, 1)
+	c.urgency.add(1/max(work.Timeout, minDelayLimit).Seconds(), 1)
 	c.callerTolerance.add(work.Tolerance.Seconds(), 1)
 }
 

@@ -97,6 +97,11 @@ func TestDelayThatLoadDoesNotCauseRefusesNothing(t *testing.T) {
 		"5 ms more":       func(m *model) { m.extraDelay = func() time.Duration { return 5 * time.Millisecond } },
 		"30 ms more":      func(m *model) { m.extraDelay = func() time.Duration { return 30 * time.Millisecond } },
 		"80 ms more":      func(m *model) { m.extraDelay = func() time.Duration { return 80 * time.Millisecond } },
+		"120 ms more":     func(m *model) { m.extraDelay = func() time.Duration { return 120 * time.Millisecond } },
+		"180 ms more":     func(m *model) { m.extraDelay = func() time.Duration { return 180 * time.Millisecond } },
+		"0 to 240 ms more": func(m *model) {
+			m.extraDelay = func() time.Duration { return time.Duration(m.random.Int64N(int64(240 * time.Millisecond))) }
+		},
 		"0 to 100 ms more": func(m *model) {
 			m.extraDelay = func() time.Duration { return time.Duration(m.random.Int64N(int64(100 * time.Millisecond))) }
 		},

@@ -154,9 +154,9 @@ func (d *delayMeter) raiseBaselineDelay(elapsed time.Duration, isOverloaded, per
 	return isExcused
 }
 
-// isStanding reports whether a delay above limit keeps growing, or lasts for maxStandingTime. The backlog of a pause is gone by then.
+// isStanding reports whether a delay above limit keeps growing, or lasts for usualTimeConstant. The backlog of a pause is gone by then.
 // A slower disk or route looks like a full server, and only shedding tells them apart; see raiseBaselineDelay.
-func (d *delayMeter) isStanding(elapsed, maxStandingTime time.Duration, limit float64) bool {
+func (d *delayMeter) isStanding(elapsed time.Duration, limit float64) bool {
 	delay := d.recent.get()
 	if delay <= limit || !d.hasLongQueue() {
 		// A slow server answers in batches, so a short interruption does not end a standing queue.
@@ -172,7 +172,7 @@ func (d *delayMeter) isStanding(elapsed, maxStandingTime time.Duration, limit fl
 		d.standingSquare.add(delay*delay, 1)
 	}
 	d.standingFor += min(elapsed, delayTimeConstant)
-	return delay > significantRatio*d.standingPeak || d.standingFor > maxStandingTime
+	return delay > significantRatio*d.standingPeak || d.standingFor > usualTimeConstant
 }
 
 // isConstant reports whether the standing delay has stayed near its mean for half of usualTimeConstant. The queue

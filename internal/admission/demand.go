@@ -47,7 +47,9 @@ type demandMeter struct {
 	arrivalRate, arrivalCount, arrivalSeconds float64
 	// excessArrivals is a decaying count of the actions beyond usualArrivalRate.
 	usualArrivalRate, excessArrivals float64
-	actionCost, stageCount           float64
+	// excessCost is the same for the cost. Controller.detectOverloadLocked removes what has built no queue.
+	usualCostRate, excessCost float64
+	actionCost, stageCount    float64
 	// offeredActionCost differs from actionCost if the flows that are shed have other actions than the rest.
 	offeredActionCost float64
 	// admitted and completedCalls decay with rateTimeConstant. throughput is the cost of the completed calls.
@@ -80,13 +82,33 @@ func (d *demandMeter) closeWindow(elapsed time.Duration, weight, usualDecay, out
 	d.arrivalRate = d.arrivalCount / d.arrivalSeconds
 
 	// The actions that a pause delays are first missing and then in excess, so they cancel out.
-	d.excessArrivals = d.excessArrivals*computeDecay(elapsed, usualTimeConstant) + window.offeredStarts - d.usualArrivalRate*min(elapsed, usualTimeConstant).Seconds()
-	d.usualArrivalRate += (window.offeredStarts/elapsed.Seconds() - d.usualArrivalRate) * (1 - usualDecay)
+	addExcess := func(excess, usualRate *float64, amount float64) {
+		*excess = *excess*computeDecay(elapsed, usualTimeConstant) + amount - *usualRate*min(elapsed, usualTimeConstant).Seconds()
+		*usualRate += (amount/elapsed.Seconds() - *usualRate) * (1 - usualDecay)
+	}
+	addExcess(&d.excessArrivals, &d.usualArrivalRate, window.offeredStarts)
+	addExcess(&d.excessCost, &d.usualCostRate, window.offeredCost)
 	if d.excessArrivals > 0 && !d.isRateElevated() {
 		// An earlier rise of the load must not make a later pause look like a surge.
 		d.excessArrivals *= arrivalDecay
 	}
 	d.window, d.sampleCount, d.outstandingCalls = traffic{}, 0, outstandingCalls
+}
+
+// discountExcessCost keeps only the work that has arrived, beyond the range of a steady load, since a queue formed.
+func (d *demandMeter) discountExcessCost(elapsed time.Duration, isQueueing bool) {
+	switch {
+	case d.excessCost <= 0:
+	case isQueueing:
+		d.excessCost -= min((maxSteadyGrowth-1)*d.usualCostRate*elapsed.Seconds(), d.excessCost)
+	default:
+		d.excessCost *= computeDecay(elapsed, delayTimeConstant)
+	}
+}
+
+// isExcessQueueing reports whether excessCost alone makes a queue of delaySeconds. The backlog of a pause consists of the usual work instead.
+func (d *demandMeter) isExcessQueueing(delaySeconds float64) bool {
+	return d.excessCost > delaySeconds*max(d.throughput, d.usualCostRate)
 }
 
 // computeBacklogDelay returns, by Little's law, the seconds that the outstanding requests beyond minSampleCount will take.

@@ -16,10 +16,16 @@ const (
 func (c *Controller) detectOverloadLocked(elapsed time.Duration) bool {
 	c.capacity = max(c.demand.throughput, 1)
 	c.peakCapacity = max(c.capacity, c.flows.total.usualDemand)
-	isOverloaded, maxStandingTime := c.debtRatio > significantRatio || c.computeBacklogRatioLocked() > 1, c.computeMaxStandingTimeLocked()
+	isOverloaded := c.debtRatio > significantRatio || c.computeBacklogRatioLocked() > 1
+	isQueueing := false
 	for resource := range Downstream {
-		meter := &c.delays[resource]
-		if !meter.isStanding(elapsed, maxStandingTime, c.computeTargetsLocked(resource).limit) {
+		meter, target := &c.delays[resource], c.computeTargetsLocked(resource)
+		if delay := meter.recent.get(); delay > target.protected && meter.hasLongQueue() {
+			// Unlike a rate, the excess stays visible once the callers wait for their answers.
+			isOverloaded = isOverloaded || delay > target.affordable && c.demand.isExcessQueueing(delay)
+			isQueueing = true
+		}
+		if !meter.isStanding(elapsed, target.limit) {
 			continue
 		}
 		if !c.isStableDelayLocked(meter) {
@@ -28,28 +34,15 @@ func (c *Controller) detectOverloadLocked(elapsed time.Duration) bool {
 			meter.excused, meter.standingFor, meter.standingPeak = meter.standingDelay.get(), 0, 0
 		}
 	}
+	c.demand.discountExcessCost(elapsed, isQueueing)
 	return isOverloaded || c.isBurstQueueingLocked()
 }
 
 // isStableDelayLocked reports whether a standing delay needs no shedding. If it is constant and the demand has not grown, the server
-// keeps up with its usual load. It may take a third of an action's timeout, because excusing it makes the limit twice as long.
+// keeps up with its usual load.
 func (c *Controller) isStableDelayLocked(meter *delayMeter) bool {
-	waitCount := c.demand.getStageCount() * min(meter.completions/max(c.demand.admitted.requests, 1), 1)
-	maxDelay := c.computeBaseLimitLocked() * min(maxStageCount/3/waitCount, maxLimitRatio)
-	return meter.isConstant() && meter.recent.get() <= maxDelay && c.flows.total.demand <= maxSteadyGrowth*c.flows.total.usualDemand
-}
-
-// computeMaxStandingTimeLocked returns how long a delay may stay above the limit. The clearer a rise of the
-// load is, the shorter that is, because every action that is admitted meanwhile prolongs the queue.
-func (c *Controller) computeMaxStandingTimeLocked() time.Duration {
-	if c.demand.isBursting() {
-		return delayTimeConstant
-	}
-	certainty := computeSignificance(c.flows.total.computeArrivalGrowth())
-	if c.demand.isSurging() {
-		certainty = 1
-	}
-	return max(time.Duration((1-certainty)*float64(usualTimeConstant)), rateTimeConstant/2)
+	return meter.isConstant() && meter.recent.get() <= c.computeMaxExcusedDelayLocked(meter) &&
+		c.flows.total.demand <= maxSteadyGrowth*c.flows.total.usualDemand
 }
 
 // isBurstQueueingLocked reports whether a burst has built a queue that is clearly above its target.

@@ -27,7 +27,8 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 	}
 	c.windowStart = now
 	if c.isOverloaded && now.Sub(c.lastSheddingAt) >= ReportLifetime {
-		c.isOverloaded, c.pressure, c.demand.excessArrivals = false, 0, 0
+		c.isOverloaded, c.pressure = false, 0
+		c.demand.excessArrivals, c.demand.excessCost = 0, 0
 	}
 	isHealthy := !c.isOverloaded && !c.demand.isPartlyRefused()
 	c.closeDelayWindowsLocked(elapsed, isHealthy)
@@ -36,6 +37,7 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 		c.isOverloaded, c.lastSheddingAt = true, now
 		// The usual rate has followed the start of this overload, which would hide the next one. That of the flows lags behind it.
 		c.demand.usualArrivalRate = min(c.demand.usualArrivalRate, c.flows.total.usualArrivalRate)
+		c.demand.usualCostRate = min(c.demand.usualCostRate, c.flows.total.usualDemand)
 	}
 	c.maxLinkDelay = c.computeMaxLinkDelayLocked()
 	var report *Report
@@ -71,6 +73,7 @@ func (c *Controller) closeDelayWindowsLocked(elapsed time.Duration, isHealthy bo
 	}
 	c.tolerance.Store(int64(c.computeToleranceLocked(Downstream) * float64(time.Second)))
 	c.timeoutSlack.applyDecay(rateDecay)
+	c.urgency.applyDecay(rateDecay)
 	c.callerTolerance.applyDecay(rateDecay)
 }
 

@@ -38,3 +38,19 @@ func TestSmallFlowThatAppearsBesideABurstIsSpared(t *testing.T) {
 	newModel(Config{}, 4).run(sources...)
 	expectBetween(t, "success ratio of the small flows", summarize(12, 20, sources[2:]...).successRatio, 1, 1)
 }
+
+// The callers wait for their answers, so the arrivals return to the throughput as soon as all of them have started.
+func TestBurstOfCallersThatWaitIsShedInTime(t *testing.T) {
+	quiet := newSource("", 0.67, 0, 18).editFlow(spreadOverTenants(16)).setShape(15, 5, 750*time.Millisecond)
+	burst := newSource("", 5, 8, 18).editFlow(spreadOverTenants(16)).setShape(2, 82, 1500*time.Millisecond)
+	burst.maxOutstandingCount = 350
+	newModel(Config{}, 8).run(quiet, burst)
+	expectBetween(t, "timeout ratio", summarize(8, 18, quiet, burst).timeoutRatio, 0, 0.001)
+}
+
+func TestTargetFollowsShortTimeouts(t *testing.T) {
+	quiet := newSource("", 0.7, 0, 18).editFlow(spreadOverTenants(16)).setShape(1, 500, 150*time.Millisecond)
+	burst := newSource("", 7, 8, 18).editFlow(spreadOverTenants(16)).setShape(8, 12, 200*time.Millisecond)
+	newModel(Config{}, 48).run(quiet, burst)
+	expectBetween(t, "timeout ratio after the first second", summarize(9, 18, quiet, burst).timeoutRatio, 0, 0.02)
+}

@@ -101,14 +101,18 @@ type model struct {
 	costFactor float64
 	extraDelay func() time.Duration
 	// stageGap is the time between a response and the next request, which the server does not see.
-	stageGap time.Duration
+	stageGap         time.Duration
+	outstandingCalls int
 }
 
 func newModel(config Config, gatewayCount int) *model {
-	return &model{
-		controller: New(config), random: rand.New(rand.NewPCG(1, 2)), reports: make([]*Report, gatewayCount),
+	m := &model{
+		random: rand.New(rand.NewPCG(1, 2)), reports: make([]*Report, gatewayCount),
 		costFactor: 1, extraDelay: func() time.Duration { return 0 },
 	}
+	config.GetOutstandingCalls = func() int { return m.outstandingCalls }
+	m.controller = New(config)
+	return m
 }
 
 func (m *model) schedule(at time.Duration, run func()) { heap.Push(&m.events, event{at, run}) }
@@ -159,9 +163,11 @@ func (m *model) sendStage(action *modelAction) {
 		action.level = shedding.Level
 	}
 	m.controller.RecordWork(now, &action.info, Work{Calls: s.callCount, Timeout: timeout, Level: action.level})
+	m.outstandingCalls += s.callCount
 	m.idleAt = max(m.idleAt, m.now) + time.Duration(m.random.ExpFloat64()*m.costFactor*s.getActionCost()*float64(time.Second/modelCapacity)/float64(s.stageCount))
 	m.schedule(m.idleAt+modelRoundTrip+m.extraDelay(), func() {
 		m.controller.ObserveDelay(modelEpoch.Add(m.now), Reads, m.now-sentAt)
+		m.outstandingCalls -= s.callCount
 		m.reports[gateway] = m.controller.GetReport()
 		if action.stageIndex++; action.stageIndex < s.stageCount {
 			action.info.InProgress = true

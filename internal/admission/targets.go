@@ -12,6 +12,8 @@ const (
 	maxLimitRatio = 4
 	// significantRatio is how much a delay, a rate or a demand must exceed another to be more than noise.
 	significantRatio = 1.5
+	// queueTimeoutShare of its timeout is what an action may wait in one queue during an overload.
+	queueTimeoutShare = 1.0 / 8
 	// sparedToleranceShare of the tolerance adds about as much of the usual tail latency.
 	sparedToleranceShare = 0.5
 )
@@ -21,13 +23,13 @@ type targets struct {
 	// spared applies while steady flows share the server with a burst, and hold during any other overload. protected
 	// lies between them: beside steady flows, a delay well above it starts the shedding.
 	spared, protected, hold float64
-	// limit is the longest delay of a healthy server.
-	limit float64
+	// limit is the longest delay of a healthy server. affordable is lower if the requests have short timeouts.
+	affordable, limit float64
 }
 
-// interpolate returns spared at protection 1. At protection 0 it returns limit or hold, as strictness is 0 or 1.
+// interpolate returns spared at protection 1. At protection 0 it returns affordable or hold, as strictness is 0 or 1.
 func (t targets) interpolate(protection, strictness float64) float64 {
-	unprotected := t.limit * math.Pow(t.hold/t.limit, strictness)
+	unprotected := t.affordable * math.Pow(t.hold/t.affordable, strictness)
 	return unprotected * math.Pow(t.spared/unprotected, protection)
 }
 
@@ -48,14 +50,23 @@ func (c *Controller) computeToleranceLocked(resource Resource) float64 {
 	return min(max(tolerance, c.usualCallerTolerance), c.computeBaseLimitLocked()/2)
 }
 
+// computeMaxExcusedDelayLocked returns the longest delay at meter with which actions still end well within their timeouts.
+// Beyond it, a refusal is better than a timeout whatever causes the delay.
+func (c *Controller) computeMaxExcusedDelayLocked(meter *delayMeter) float64 {
+	waitCount := c.demand.getStageCount() * min(meter.completions/max(c.demand.admitted.requests, 1), 1)
+	return 1 / c.urgency.get() / (waitCount + 1)
+}
+
 // reduceLimit returns a limit at which an action's waitCount sequential waits leave most of its timeout.
 func reduceLimit(baseLimit, waitCount float64) float64 {
 	return baseLimit * min(6*maxLimitRatio/min(waitCount, maxStageCount), 1)
 }
 
 func (c *Controller) computeTargetsLocked(resource Resource) targets {
-	baseLimit, tolerance := c.computeBaseLimitLocked(), c.computeToleranceLocked(resource)
-	usual, excused := c.delays[resource].usual.get(), 2*min(c.delays[resource].excused, maxLimitRatio*baseLimit)
+	meter, baseLimit, tolerance := &c.delays[resource], c.computeBaseLimitLocked(), c.computeToleranceLocked(resource)
+	// The first bound keeps a few short timeouts from making the refusals permanent.
+	excused := min(2*meter.excused, max(2*maxLimitRatio*baseLimit, significantRatio*c.computeMaxExcusedDelayLocked(meter)))
+	usual := meter.usual.get()
 	// An action waits once per stage, so a shorter one can afford a longer queue, which keeps the server busy.
 	stageCount := c.demand.getStageCount()
 	stageLimit := maxLimitRatio * minDelayLimit.Seconds() / stageCount
@@ -79,7 +90,9 @@ func (c *Controller) computeTargetsLocked(resource Resource) targets {
 	if usual == 0 {
 		spared, protected = hold, hold
 	}
-	return targets{spared: spared, protected: protected, hold: hold, limit: max(hold, stageLimit, baseLimit)}
+	limit := max(hold, stageLimit, baseLimit)
+	affordable := max(min(usual+queueTimeoutShare/c.urgency.get()/stageCount, limit), protected)
+	return targets{spared: spared, protected: protected, hold: min(hold, affordable), affordable: affordable, limit: limit}
 }
 
 // computeProtectionLocked returns, from 0 to 1, how clearly steady flows share the server with a burst.
