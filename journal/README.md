@@ -28,6 +28,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Levels against server-issued credits](credits.md)
 - [One ledger for calls and bytes](limits.md)
 - [One overload controller per client process](client-overload.md)
+- [Detecting an overload by the work in its queue](excess-work.md)
 - [Bursts whose actions differ from the usual ones](mixed-traffic.md)
 - [Connections, handshakes and refusals over HTTP](http-overhead.md)
 - [HTTP clients that do not cooperate](http-clients.md)
