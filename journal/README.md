@@ -11,6 +11,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Configuring the peers](peers.md)
 - [Width: every operation at every size](width.md)
 - [Scaling to a fleet](scaling.md)
+- [What fails first in a larger fleet](larger-fleets.md)
 - [The rehearsal on 24 storage machines](rehearsal.md)
 - [Data beyond memory](large-data.md)
 - [Cold reads and a deep level 0](cold-reads.md)
@@ -27,6 +28,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Shedding for one storage node of many](local-shedding.md)
 - [Levels against server-issued credits](credits.md)
 - [One ledger for calls and bytes](limits.md)
+- [A tenant's limit for the whole fleet](fleet-limit.md)
 - [One overload controller per client process](client-overload.md)
 - [Detecting an overload by the work in its queue](excess-work.md)
 - [Bursts whose actions differ from the usual ones](mixed-traffic.md)
@@ -95,6 +97,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Power loss and slow disks on separate machines](power-loss.md)
 - [Getting space back from a full disk](full-disks.md)
 - [Evicting the leaders of a slow storage node](node-health.md)
+- [Nodes that lack some of their CPU time](lagging-nodes.md)
 - [Nodes that change their address](addresses.md)
 - [Controller: placement, repair and rebalancing](controller.md)
 - [One objective for every replica move](placement-objective.md)

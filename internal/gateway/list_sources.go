@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/contexttime"
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -33,8 +34,17 @@ type listSources struct {
 	sources [2]listSource
 	// merged has the zone of each address. It is replaced, never modified.
 	merged map[string]string
+	// inputs is what merged was last built from, or nil.
+	inputs *listInputs
 	// isUnavailable is that of the published list.
 	isUnavailable atomic.Bool
+	// isPassive means that merged has this gateway, and that health.SelectObservers omits it.
+	isPassive atomic.Bool
+}
+
+type listInputs struct {
+	first, second *wire.GatewayList
+	state         listState
 }
 
 type listSource struct {
@@ -136,6 +146,12 @@ func (g *Gateway) refreshDirectory() {
 	}
 	state.isUnavailable = state.isUnavailable || g.checkState(current.membership) != nil
 	state.isPartial = state.isUnavailable || !l.sources[0].isCurrent || !l.sources[1].isCurrent
+	// Every new leader causes a call, and most change no list.
+	inputs := listInputs{l.sources[0].list, l.sources[1].list, state}
+	if l.inputs != nil && *l.inputs == inputs {
+		return
+	}
+	l.inputs = &inputs
 	merged := make(map[string]string, len(l.merged))
 	if state.isPartial {
 		maps.Copy(merged, l.merged)
@@ -144,6 +160,9 @@ func (g *Gateway) refreshDirectory() {
 	l.sources[1].list.CopyGateways(merged)
 	if !maps.Equal(merged, l.merged) {
 		l.merged = merged
+		_, isListed := merged[g.config.Address]
+		_, isObserver := health.SelectObservers(merged)[g.config.Address]
+		l.isPassive.Store(isListed && !isObserver)
 	}
 	g.directory.setAnnounced(l.merged, state)
 }

@@ -18,12 +18,13 @@ import (
 )
 
 var (
-	cacheGatewayCount = flag.Int("cache.gateways", 6, "the gateways of TestCacheHitsUnderSharedWrites")
-	cacheStorageCount = flag.Int("cache.storage", 4, "its storage nodes, each with two shards")
-	cacheDuration     = flag.Duration("cache.duration", time.Second, "the virtual time of each of its phases")
-	cacheRoundTrip    = flag.Duration("cache.round-trip", 750*time.Microsecond, "the mean round trip of its network")
-	cachePacketCost   = flag.Duration("cache.packet-cost", 0, "the CPU time that each read or write of a connection costs a storage node")
-	cacheStageRate    = flag.Int("cache.stages", 133, "the requests a second of each gateway")
+	cacheGatewayCount   = flag.Int("cache.gateways", 6, "the gateways of TestCacheHitsUnderSharedWrites")
+	cacheStorageCount   = flag.Int("cache.storage", 4, "its storage nodes, each with two shards")
+	cacheDuration       = flag.Duration("cache.duration", time.Second, "the virtual time of each of its phases")
+	cacheRoundTrip      = flag.Duration("cache.round-trip", 750*time.Microsecond, "the mean round trip of its network")
+	cachePacketCost     = flag.Duration("cache.packet-cost", 0, "the CPU time that each read or write of a connection costs a storage node")
+	cacheLossPhaseCount = flag.Int("cache.loss-phases", 0, "the phases after the loss of every cache, which replace that with the pauses")
+	cacheStageRate      = flag.Int("cache.stages", 133, "the requests a second of each gateway")
 )
 
 // The default rates are those of a gateway, and of the whole cluster, at 2M calls a second with 600 gateways.
@@ -160,6 +161,16 @@ func TestCacheHitsUnderSharedWrites(t *testing.T) {
 		fills.Wait()
 		const minHitRatio = 0.75
 		healthyRatio := load.runPhase("healthy", gatewayNames)
+		if *cacheLossPhaseCount > 0 {
+			// The removal of any prefix empties every cache.
+			s.requireNoError(s.SetCachedPrefixes(cachedPrefix, "removed"))
+			time.Sleep(time.Second)
+			s.requireNoError(s.SetCachedPrefixes(cachedPrefix))
+			for index := range *cacheLossPhaseCount {
+				load.runPhase(fmt.Sprint("all caches lost, phase ", index), gatewayNames)
+			}
+			return
+		}
 		// A node that leads no shard delays nothing.
 		paused := s.listOtherNodes(s.FindLeader(1))[0]
 		for _, shardID := range s.ListShardIDs() {
@@ -177,5 +188,32 @@ func TestCacheHitsUnderSharedWrites(t *testing.T) {
 		if *cachePacketCost > 0 {
 			config.Network = simnet.NewProcessor(config.Network, simnet.Costs{Call: *cachePacketCost}, 1)
 		}
+	})
+}
+
+// The writes overlap, so without pauses the row would stay marked, and every read would go to its leader.
+func TestBusyLeaderKeepsAPopularRowCachedBetweenWrites(t *testing.T) {
+	options := sim.Options{GatewayCount: 4, NetworkLatency: time.Millisecond, OmitsSyncedCopies: true}
+	runCacheScenario(t, options, func(t *testing.T, s cacheScenario) {
+		load := &sharedLoad{cacheScenario: s}
+		var calls sync.WaitGroup
+		stopWrites := s.startLoop(10*time.Millisecond, func() {
+			calls.Go(func() { load.execute("g0", &load.writeTimes, newPut(formatSharedKey(0), "", "")) })
+		})
+		stopReads := s.startLoop(2*time.Millisecond, func() {
+			for _, name := range s.GatewayNames() {
+				calls.Go(func() { load.readKeys(name, "user", make([]uint64, 10)) })
+			}
+		})
+		time.Sleep(time.Second)
+		stopWrites()
+		stopReads()
+		calls.Wait()
+		hitCount, missCount := s.counter.CountCacheReads("hit"), s.counter.CountCacheReads("miss")
+		if slowest := slices.Max(load.writeTimes); hitCount < missCount || slowest > 400*time.Millisecond {
+			t.Errorf("hit_count=%d, miss_count=%d and a write of %s, expected mostly hits and at most 400ms", hitCount, missCount, slowest)
+		}
+	}, disableController, func(_ string, config *node.StorageConfig) {
+		config.Network = simnet.NewProcessor(config.Network, simnet.Costs{Call: 200 * time.Microsecond}, 1)
 	})
 }
