@@ -16,7 +16,10 @@ const (
 	// yieldTimePerSlice bounds the mean time of the yields, so the work keeps a quarter of its speed.
 	yieldTimePerSlice = 3 * SliceTime
 	// maxYieldDebt is how far the yields may exceed that mean. It spans a peak of requests.
-	maxYieldDebt = 10 * time.Millisecond
+	maxYieldDebt = 50 * time.Millisecond
+	// A yield of more than contendedYieldTime shows that requests queue for the CPU. The kernel would still give the work an equal
+	// share, so it then sleeps for twice that yield, up to maxSleepTime (journal/late-windows.md).
+	contendedYieldTime, maxSleepTime = time.Millisecond, 10 * time.Millisecond
 	// bytesPerCheck takes about a tenth of SliceTime to copy, check and compress.
 	bytesPerCheck = 4 << 10
 )
@@ -34,9 +37,11 @@ func (s *Slice) IsUsedUp() bool {
 	return s != nil && time.Since(s.startedAt) >= SliceTime
 }
 
-// YieldIfUsedUp starts the next slice after the threads that wait for this CPU. No request may wait for the caller.
+// YieldIfUsedUp starts the next slice after the garbage collector and the threads that wait for this CPU.
+// No request may wait for the caller.
 func (s *Slice) YieldIfUsedUp() {
 	if s.IsUsedUp() {
+		WaitForCollection()
 		s.startNext(yieldCPU)
 	}
 }
@@ -53,6 +58,9 @@ func (s *Slice) startNext(yield func()) {
 	s.startedAt = time.Now()
 	if s.yieldDebt = max(s.yieldDebt-yieldTimePerSlice, 0); s.yieldDebt < maxYieldDebt {
 		yield()
+		if yieldTime := time.Since(s.startedAt); yieldTime > contendedYieldTime {
+			time.Sleep(min(2*yieldTime, maxSleepTime))
+		}
 		yieldTime := time.Since(s.startedAt)
 		s.startedAt = s.startedAt.Add(yieldTime)
 		s.yieldDebt += yieldTime

@@ -23,6 +23,25 @@ func TestSliceEndsAfterSliceTime(t *testing.T) {
 	})
 }
 
+// computePause returns the expected time between two slices if a yield takes yieldTime.
+func computePause(yieldTime time.Duration) time.Duration {
+	if yieldTime > contendedYieldTime {
+		return yieldTime + min(2*yieldTime, maxSleepTime)
+	}
+	return yieldTime
+}
+
+func TestSliceSleepsOnlyAfterAContendedYield(t *testing.T) {
+	for yieldTime, expected := range map[time.Duration]time.Duration{SliceTime: SliceTime, 2 * time.Millisecond: 6 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			startedAt := time.Now()
+			if new(Slice).startNext(func() { time.Sleep(yieldTime) }); time.Since(startedAt) != expected {
+				t.Errorf("yield_time=%s: pause=%s, expected %s", yieldTime, time.Since(startedAt), expected)
+			}
+		})
+	}
+}
+
 func TestYieldsLeaveTheWorkAQuarterOfItsSpeed(t *testing.T) {
 	const sliceCount = 4000
 	for _, yieldTime := range []time.Duration{0, SliceTime, yieldTimePerSlice, 3 * time.Millisecond, 100 * time.Millisecond} {
@@ -36,10 +55,10 @@ func TestYieldsLeaveTheWorkAQuarterOfItsSpeed(t *testing.T) {
 				})
 				time.Sleep(SliceTime)
 			}
-			if elapsed, limit := time.Since(startedAt), 4*sliceCount*SliceTime+maxYieldDebt+yieldTime; elapsed > limit {
+			if elapsed, limit := time.Since(startedAt), 4*sliceCount*SliceTime+maxYieldDebt+yieldTime+maxSleepTime; elapsed > limit {
 				t.Errorf("yield_time=%s: elapsed=%s, expected at most %s", yieldTime, elapsed, limit)
 			}
-			if expectedCount := int(sliceCount * yieldTimePerSlice / max(yieldTime, yieldTimePerSlice)); yieldCount < expectedCount {
+			if expectedCount := int(sliceCount * yieldTimePerSlice / max(computePause(yieldTime), yieldTimePerSlice)); yieldCount < expectedCount {
 				t.Errorf("yield_time=%s: yield_count=%d, expected at least %d", yieldTime, yieldCount, expectedCount)
 			}
 		})

@@ -200,7 +200,6 @@ func newStorageCommand() *cobra.Command {
 			config.Admission.Disabled = flags.disableOverloadProtection
 			return flags.runServer(command, func(logger *slog.Logger) (server, error) {
 				config.CPUCount, config.ReadCPUTime = runtimetuning.TuneStorage(config.CacheBytes), runtimetuning.ReadProcessCPUTime
-				config.CountGCPauses = runtimetuning.CountGCPauses
 				if !runtimetuning.HasOffHeapAllocator {
 					logger.Warn("this executable was built with CGO_ENABLED=0, so garbage collections lengthen as the block cache fills")
 				}

@@ -122,3 +122,33 @@ func TestReadsPastTheBudgetNeedNoMemory(t *testing.T) {
 		(<-c.startCall(request)).requireCodes(t, wire.CodeOK, wire.CodeResponseFull, wire.CodeResponseFull)
 	})
 }
+
+func TestHedgeOfALeaderOutlastsTheClustersRecentStalls(t *testing.T) {
+	const stall = 8 * time.Millisecond
+	for _, pause := range []time.Duration{2 * stall, 8 * stall} {
+		for _, hasStalled := range []bool{false, true} {
+			runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
+				c.callGateway(newGet(1), newGet(2))
+				for _, node := range c.gateway.view.Load().nodes {
+					for index := range 100 {
+						latency := time.Millisecond
+						if hasStalled && index == 10 {
+							latency += stall
+						}
+						node.timing.recordReadLatency(latency)
+					}
+				}
+				_, previousCount := c.countQueriesAndOperations()
+				c.network.Pause(formatHost(1))
+				response := c.startCall(newRequest(newGet(1)))
+				advanceTime(pause)
+				_, operationCount := c.countQueriesAndOperations()
+				if isHedged, expected := operationCount > previousCount, !hasStalled || pause > stallFactor*stall; isHedged != expected {
+					t.Errorf("pause=%s, has_stalled=%t: is_hedged=%t, expected %t", pause, hasStalled, isHedged, expected)
+				}
+				c.network.Resume(formatHost(1))
+				(<-response).requireCodes(t, wire.CodeNotFound)
+			})
+		}
+	}
+}

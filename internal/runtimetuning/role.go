@@ -1,6 +1,10 @@
 package runtimetuning
 
-import "runtime"
+import (
+	"runtime"
+
+	"github.com/kiwave/kvgate/internal/background"
+)
 
 // TuneGateway configures a gateway's process.
 func TuneGateway() { gatewayGCPolicy.apply() }
@@ -19,6 +23,7 @@ func TuneSidecar() { sidecarGCPolicy.apply() }
 // returns the number of CPUs that the process may use.
 func TuneStorage(cacheBytes int64) (cpuCount int) {
 	newStorageGCPolicy(cacheBytes).apply()
+	background.YieldToCollections()
 	return addSchedulerSlots()
 }
 

@@ -54,8 +54,6 @@ type Config struct {
 	CallSampleStride int
 	// CPUCount is the number of CPUs that the node may use. The default is GOMAXPROCS.
 	CPUCount int
-	// CountGCPauses, if set, returns the number of times that the garbage collector has stopped the process.
-	CountGCPauses func() uint64
 	// ReadCPUTime, if set, returns the CPU time that the node has used.
 	ReadCPUTime func() time.Duration
 	// WorkerCount sizes the Raft and request worker pools.

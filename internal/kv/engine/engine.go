@@ -98,7 +98,6 @@ func Open(directory string, options Options) (*Engine, error) {
 	}
 	e.pressure.level0.filters = newFilterBudget(options)
 	e.pacer = newPacer(e.pressure, options.CPUCount)
-	e.pacer.countGCPauses = options.CountGCPauses
 	scheduler := newCompactionScheduler(e.health)
 	e.pebbleOptions = newPebbleOptions(options, e.health, e.pacer, e.deletions, scheduler)
 	// The database holds its own reference.

@@ -99,35 +99,6 @@ func TestPacingSparesUrgentAndHarmlessWork(t *testing.T) {
 	}
 }
 
-func TestPacedJobYieldsOncePerGCPhase(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p, pauseCount := newPacer(newPressureMonitor(pacedMemTableBytes), 2), uint64(1)
-		p.pressure.publishStatus(&pressureStatus{})
-		p.countGCPauses = func() uint64 { return pauseCount }
-		file, err := pacingFS{vfs.NewMem(), p}.Create("table", compactionWriteCategory)
-		requireNoError(t, err)
-		checkWait := func(state string, addedPauseCount uint64, expected time.Duration) {
-			pauseCount += addedPauseCount
-			start := time.Now()
-			_, err := file.Write([]byte{0})
-			requireNoError(t, err)
-			if wait := time.Since(start).Round(time.Millisecond); wait != expected {
-				t.Errorf("%s: wait=%s, expected %s", state, wait, expected)
-			}
-		}
-		checkWait("first write", 0, 0)
-		checkWait("idle store", 1, 0)
-		p.recordCall(0)
-		p.updateBudget(time.Second)
-		checkWait("start of a phase", 1, gcYieldTime)
-		checkWait("same phase", 0, 0)
-		p.compactionWaiterCount.Add(1)
-		checkWait("urgent job", 1, 0)
-		p.compactionWaiterCount.Add(-1)
-		checkWait("later collection", 2, gcYieldTime)
-	})
-}
-
 func TestCompactionsAreSaturatedOnlyWhileWritesContinue(t *testing.T) {
 	test := newOverloadCase()
 	for _, expected := range []bool{true, false} {

@@ -111,7 +111,7 @@ func TestWorkerAppliesWhenTheBackgroundQueueIsBehind(t *testing.T) {
 		defer close(resume)
 		follower.config.Store.GetBackgroundQueue().Add(func(*background.Slice) { <-resume })
 		follower.queueDeferred(true)
-		time.Sleep(activeTickInterval - 1)
+		time.Sleep(maxBackgroundWait - 1)
 		follower.processInbox(false)
 		requireAppliedCount(t, follower, 0)
 		time.Sleep(time.Nanosecond)
