@@ -13,7 +13,7 @@ The guess was that the targets were too high for short timeouts. That explained 
 
 ## Design
 
-A server sums the work that has arrived beyond 1.25 times its usual rate since a queue formed. If that excess alone explains the queue, it is overloaded. The backlog of a paused server consists of the usual work, and that
+A server sums the work that has arrived beyond 1.25 times its usual rate since a queue formed. If the delay is growing, and that excess is more than the usual work of the same time, it is overloaded. The backlog of a paused server consists of the usual work, and that
 of paused clients is first missing and then in excess, so neither counts. A count stays true when the rate has fallen again. It replaces the rule that shortened the standing time by the certainty of a surge.
 
 The threshold for that queue, and the targets, are at most an eighth of the requests' remaining time divided by the stages. The remaining time is a harmonic mean. The lowest recent value did about as well,
@@ -36,6 +36,10 @@ The last row refused actions after a pause, and lost goodput over a long route. 
 On 200 other workloads, the first column went from 29 to 18, the second from 20 to 8, and the third from 54 to 47. The highest timeout ratio is now 1.1%.
 
 **The cost:** the quiet tenants' success was below 99.9% in 6 of those 127 that isolate them, instead of 3. A mild burst can now be detected some 20 ms before its flow has visibly grown, and five of the six lose about 0.2% of 10 s.
+
+A pause of 200 ms within 2 s after a rise from 45 to 72% of the capacity now causes refusals in 4 of 10 runs, instead of none. Shorter pauses and larger rises behave as before, within one run of ten.
+
+The first version compared the excess with the throughput instead of the usual rate. A sidecar counts its throughput at admission, so a burst raised that bar fivefold, and two of its tests failed.
 
 ## What remains
 

@@ -109,9 +109,9 @@ func (d *demandMeter) discountExcessCost(elapsed time.Duration, isQueueing bool)
 	}
 }
 
-// isExcessQueueing reports whether excessCost alone makes a queue of delaySeconds. The backlog of a pause consists of the usual work instead.
+// isExcessQueueing reports whether most of a queue of delaySeconds is excessCost. The backlog of a pause consists of the usual work instead.
 func (d *demandMeter) isExcessQueueing(delaySeconds float64) bool {
-	return d.excessCost > delaySeconds*max(d.throughput, d.usualCostRate)
+	return d.excessCost > delaySeconds*d.usualCostRate
 }
 
 // computeBacklogDelay returns, by Little's law, the seconds that the outstanding requests beyond minSampleCount will take.

@@ -22,7 +22,8 @@ func (c *Controller) detectOverloadLocked(elapsed time.Duration) bool {
 		meter, target := &c.delays[resource], c.computeTargetsLocked(resource)
 		if delay := meter.recent.get(); delay > target.protected && meter.hasLongQueue() {
 			// Unlike a rate, the excess stays visible once the callers wait for their answers.
-			isOverloaded = isOverloaded || delay > target.affordable && c.demand.isExcessQueueing(delay)
+			isGrowing := meter.current.get() > delay
+			isOverloaded = isOverloaded || delay > target.affordable && isGrowing && c.demand.isExcessQueueing(delay)
 			isQueueing = true
 		}
 		if !meter.isStanding(elapsed, target.limit) {
