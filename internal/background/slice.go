@@ -8,6 +8,8 @@
 //   - Yielding slows no work by more than a fixed factor, however busy the CPUs are.
 package background
 
+import "github.com/kiwave/kvgate/internal/tailprobe"
+
 import "time"
 
 const (
@@ -51,8 +53,17 @@ func (s *Slice) ChargeBytes(sizeBytes int) {
 
 func (s *Slice) startNext(yield func()) {
 	s.startedAt = time.Now()
-	if s.yieldDebt = max(s.yieldDebt-yieldTimePerSlice, 0); s.yieldDebt < maxYieldDebt {
+	limit := maxYieldDebt
+	if tailprobe.D.Load() {
+		limit *= 5
+	} else {
+		s.yieldDebt = min(s.yieldDebt, 2*limit)
+	}
+	if s.yieldDebt = max(s.yieldDebt-yieldTimePerSlice, 0); s.yieldDebt < limit {
 		yield()
+		if waited := time.Since(s.startedAt); tailprobe.D.Load() && waited > time.Millisecond {
+			time.Sleep(min(2*waited, 10*time.Millisecond))
+		}
 		yieldTime := time.Since(s.startedAt)
 		s.startedAt = s.startedAt.Add(yieldTime)
 		s.yieldDebt += yieldTime

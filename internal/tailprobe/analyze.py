@@ -3,7 +3,7 @@ import bisect, glob, json, os, re, subprocess, sys
 from collections import Counter, defaultdict
 directory = sys.argv[1]
 def quantile(values, q): return sorted(values)[min(int(len(values) * q), len(values) - 1)] if values else 0
-actions, events, nodes, origin = [], [], {}, 0
+actions, events, nodes, origin, phases, hedges, lumps = [], [], {}, 0, {}, [], []
 for path in sorted(glob.glob(directory + '/*-*'), key=lambda p: int(p.rsplit('-', 1)[1])):
     role, pid = os.path.basename(path).split('-')
     if role == 'storage': nodes[pid] = str(len(nodes))
@@ -13,7 +13,11 @@ for path in sorted(glob.glob(directory + '/*-*'), key=lambda p: int(p.rsplit('-'
         if kind in ('action', 'failed'): actions.append((start, duration if kind == 'action' else 10**6, value))
         elif kind == 'timeline': origin = start
         elif kind == 'gc': events.append(('gc' + nodes.get(pid, role[:2].upper()), start - 10000, 10000))
-        elif not kind.startswith('phase'): events.append((kind + nodes.get(pid, ''), start, duration))
+        elif kind == 'hedge': hedges.append(start)
+        elif kind.startswith('phase'): phases[start // 10**6] = kind[6:].replace(',', '')
+        else:
+            if kind == 'lump': lumps.append(start)
+            events.append((kind + nodes.get(pid, ''), start, duration))
 try: report = json.load(open(directory + '/report.json'))
 except Exception: sys.exit(open(directory + '/log').read()[-600:])
 print(*(f'{k[:8]}={report[k] and round(report[k], 2)}' for k in ('capacity_actions_per_second', 'baseline_p99_ms', 'recovery_seconds', 'steal_seconds', 'wrong_answers')))
@@ -53,9 +57,27 @@ width = max(len(cpus) // 3, 1); first_cpu = min(cpus, default=0)
 totals = Counter(s[2] for s in samples)
 share = {k: v * .002 / seconds / 3 for k, v in totals.items()}
 print('cpu/node%', *(f'{k}{100 * v:.0f}' for k, v in sorted(share.items(), key=lambda i: -i[1]) if v > .005))
+print('other', *(f'{k}:{v}' for k, v in others.most_common(3)))
 steps = defaultdict(list)
 for start, duration, _ in actions: steps[int((start - origin) // 10e6)].append(duration // 1000)
 print('10s p50/p99', *(f'{quantile(v, .5)}/{quantile(v, .99)}' for v in steps.values()))
+hedges.sort()
+rows, median = defaultdict(list), quantile([a[1] for a in actions], .5)
+for start, duration, _ in actions:
+    if start % 10**6 < 970000: rows[start // 10**6].append(duration / median)
+hedge_counts, lump_counts = Counter(h // 10**6 for h in hedges), Counter(h // 10**6 for h in lumps)
+history_path = os.path.dirname(directory) + '/history.json'
+history = json.load(open(history_path)) if os.path.exists(history_path) else []
+history += [(phases[s], quantile(v, .5), quantile(v, .99), 100 * sum(x > 2.5 for x in v) / len(v), hedge_counts[s], lump_counts[s]) for s, v in rows.items() if s in phases and len(v) > 100]
+json.dump(history, open(history_path, 'w'))
+def compare(name, part):
+    sides = [[r for r in part if (name in r[0]) == side] for side in (False, True)]
+    if not all(sides): return
+    def mean(side, column, cap): return sum(min(r[column], cap) for r in side) / len(side)
+    def error(column, cap): return sum(sum((min(r[column], cap) - mean(s, column, cap)) ** 2 for r in s) / len(s) ** 2 for s in sides) ** .5
+    print(name, len(sides[1]), *(f'{mean(sides[0], c, 50):.2f}>{mean(sides[1], c, 50):.2f}~{error(c, 50):.2f}' for c in (1, 2, 3)), 'q95', *(f'{quantile([r[2] for r in s], .95):.1f}' for s in sides),
+        'h', *(f'{mean(s, 4, 1e9):.0f}' for s in sides), 'l', *(f'{mean(s, 5, 1e9):.0f}' for s in sides))
+for name in sorted({n for r in history for n in r[0]}): compare(name, [r for r in history if name + 'a' != 'aa' and ('a' not in r[0] or name != 'c') or name == 'a' and ('c' not in r[0] or 'a' in r[0])])
 limit = quantile([a[1] for a in actions], .99)
 groups = []
 for action in actions:
@@ -85,5 +107,5 @@ for group in sorted(groups, key=lambda g: -sum(a[1] - limit for a in g))[:12]:
     begin, end = group[0][0] - 5000, group[-1][0] + limit // 2
     inside = [a for a in actions if begin <= a[0] <= group[-1][0]]
     excess = sorted(((k, v) for k, v in find_excess(begin, end).items() if k[0] != 'busy'), key=lambda i: -i[1])
-    print(f't{(begin - origin) / 1e6:.1f} {len(group)}/{len(inside)} max{max(a[1] for a in group) // 1000} w{(end - begin) // 1000} r{len(inside) / rate / (group[-1][0] - begin) * 1e6:.1f} lag{max(a[2] for a in inside) // 1000}',
+    print(f't{(begin - origin) / 1e6:.1f} {len(group)}/{len(inside)} max{max(a[1] for a in group) // 1000} w{(end - begin) // 1000} r{len(inside) / rate / (group[-1][0] - begin) * 1e6:.1f} lag{max(a[2] for a in inside) // 1000} h{bisect.bisect(hedges, end) - bisect.bisect(hedges, begin)} {phases.get(begin // 10**6)}',
         *(f'{k[0]}{k[1]}+{v:.0f}' for k, v in excess[:4] if v > 5), '|', *(k if k.startswith(('gc', 'F', 'C')) else f'{k}:{v}' for k, v in sorted(list_events(begin, end).items(), key=lambda i: (i[0][0] in 'FC', -i[1]))[:6]))

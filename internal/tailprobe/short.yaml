@@ -1,4 +1,4 @@
 extends: burst
-duration: 45s
+duration: 55s
 read_back: false
-burst: {baseline_duration: 15s, duration: 15s, max_settle_time: 10s}
+burst: {baseline_duration: 5s, duration: 15s, max_settle_time: 10s}
