@@ -31,6 +31,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [A tenant's limit for the whole fleet](fleet-limit.md)
 - [One overload controller per client process](client-overload.md)
 - [Detecting an overload by the work in its queue](excess-work.md)
+- [What makes a late window slow](late-windows.md)
 - [Bursts whose actions differ from the usual ones](mixed-traffic.md)
 - [Connections, handshakes and refusals over HTTP](http-overhead.md)
 - [HTTP clients that do not cooperate](http-clients.md)
