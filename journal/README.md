@@ -30,6 +30,8 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [One ledger for calls and bytes](limits.md)
 - [A tenant's limit for the whole fleet](fleet-limit.md)
 - [One overload controller per client process](client-overload.md)
+- [Detecting an overload by the work in its queue](excess-work.md)
+- [What makes a late window slow](late-windows.md)
 - [Bursts whose actions differ from the usual ones](mixed-traffic.md)
 - [Connections, handshakes and refusals over HTTP](http-overhead.md)
 - [Inferring the actions of HTTP clients](http-actions.md)
