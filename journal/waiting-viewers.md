@@ -8,8 +8,8 @@ When 10,000 viewers arrived at once, their reads took all the CPU time that they
 ## Design
 
 - **A read is a chain of callbacks.** It has a goroutine only while it resolves its cursor or reads a page. A change of the routes wakes only the reads whose partition has moved.
-- **An HTTP request for changes is suspended.** Its connection gives up its goroutine, its read buffer and its slot of the port, and takes a slot again to answer. If none is free it gets a short refusal, because
-  nothing would cover the memory of its page. Headers beyond 1 KiB and pipelined input are charged to the tenant.
+- **An HTTP request for changes is suspended.** Its connection gives up its goroutine, its read buffer and its slot of the port, and takes a slot again to answer. If none is free, the response ends the connection and its
+  memory is charged to the tenant; a refusal instead failed 4,001 of 4,285 viewers of one write in a model-run test. Headers beyond 1 KiB and pipelined input are charged to the tenant.
 - **Pages take turns** in a [fair queue](fair-queue.md), one in the time that a request waits for the CPU. A read that was woken by a write goes first.
 - **A long wait ends up to a third early.** At 5%, viewers that had arrived together read together 10 s later, and a write that came while its viewer was queued was late.
 

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -195,26 +196,22 @@ func TestFloodBeyondTheConnectionLimitLeavesOtherTenantsTheirConnections(t *test
 	})
 }
 
-func TestStallDoesNotSlowLaterAccepts(t *testing.T) {
+// The highest rate of accepts follows GOMAXPROCS, so the test fixes that while the server starts.
+func TestIdleServerAcceptsAtOnceAfterAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		processorCount := runtime.GOMAXPROCS(8)
 		f := startFixture(t, Options{}, nil)
-		callBehindSilentConnections := func() {
-			for range 1000 {
-				_ = f.dialServer().Close()
-			}
-			requireBody(t, f.sendRequest(testGetLine, "", lightHeader), "7")
-		}
-		startedAt := time.Now()
-		callBehindSilentConnections()
-		usualDuration := time.Since(startedAt)
-		if usualDuration > 100*time.Millisecond {
-			t.Errorf("the call took %s on an idle server, expected at most 100ms", usualDuration)
-		}
+		runtime.GOMAXPROCS(processorCount)
 		for range 4 * delaySampleCount {
 			f.server.cpuDelay.addSample(time.Now(), time.Second)
 		}
 		time.Sleep(time.Second)
-		requireMaxDuration(t, "a call behind 1,000 silent connections", usualDuration+5*time.Millisecond, callBehindSilentConnections)
+		requireMaxDuration(t, "a call behind 1,000 silent connections", 20*time.Millisecond, func() {
+			for range 1000 {
+				_ = f.dialServer().Close()
+			}
+			requireBody(t, f.sendRequest(testGetLine, "", lightHeader), "7")
+		})
 	})
 }
 
@@ -263,6 +260,36 @@ func TestWaitToBeAcceptedShortensTheTimeoutAndIsNoQueueDelay(t *testing.T) {
 		f := &fixture{t: t, host: network.Host("client")}
 		requireBody(t, f.sendRequest(testGetLine, ""), "7")
 		requireProblem(t, f.sendRequest(testGetLine+"?timeout=1ms", ""), 429, "overloaded", "before the connection was accepted")
+	})
+}
+
+// The second request has been in the socket throughout the wait of the first one's refusal.
+func TestWaitToRefuseIsNoQueueDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, sentAt := simnet.New(1), time.Now()
+		listener, err := network.Host("gateway").Listen(serverAddress)
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := NewServer(executorFunc(func(ctx context.Context, request *wire.Request) *wire.Response {
+			if request.Tenant == "heavy" {
+				return &wire.Response{Failure: wire.NewRefusal(wire.CodeOverloaded, testHint, "shed")}
+			}
+			if wait, delay := time.Since(sentAt), time.Since(wire.GetReceivedAt(ctx)); wait < testHint || delay != 0 {
+				t.Errorf("queue delay=%s after a wait of %s, expected none after at least %s", delay, wait, testHint)
+			}
+			return respondWith(&wire.Result{Value: []byte("7"), Version: 1})(request)
+		}), Options{})
+		defer server.Close()
+		server.refusals.TryStart(time.Now(), server.options.Limiter.GetTenant("heavy"), 1e12)
+		go func() { _ = server.Serve(stampedListener{listener, sentAt}) }()
+		connection := (&fixture{t: t, host: network.Host("client")}).dialServer()
+		connection.writeText(formatHead(testGetLine, 0, heavyHeader) + formatHead(testGetLine, 0, lightHeader))
+		requireProblem(t, connection.readReply(http.MethodGet), 429, "overloaded", "shed")
+		requireBody(t, connection.readReply(http.MethodGet), "7")
+		if delay := server.cpuDelay.getMean(time.Now()); delay != 0 {
+			t.Errorf("cpu_delay=%s, expected 0", delay)
+		}
 	})
 }
 

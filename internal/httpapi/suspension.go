@@ -1,6 +1,10 @@
 package httpapi
 
-import "time"
+import (
+	"time"
+
+	"github.com/kiwave/kvgate/internal/quota"
+)
 
 // A request that waits for seconds is suspended. Its connection then has no goroutine and no read buffer, and counts toward
 // Options.MaxWaitingReads instead of Options.MaxConnections.
@@ -58,9 +62,16 @@ func (e *exchange) resume(respond func() *problem) {
 		e.finishRequest(respond)
 		return
 	}
-	// Nothing covers the memory of a longer response, or the time of a client that does not read.
-	e.upload.release()
-	_ = c.SetWriteDeadline(time.Now().Add(refusalTimeout))
-	e.sendBytes(formatLastResponse(newResultProblem(connectionShareRefusal, nil)))
-	e.isLast, e.isBroken = true, true
+	// Without a slot, the connection ends with this response, and the tenant pays for what a slot would have covered.
+	e.isLast = true
+	charge := quota.Charge{Pool: s.options.Limiter.Responses, Tenant: &e.tenant.Responses}
+	defer charge.Release()
+	if charge.TryAdd(2 * unchargedBytes) {
+		e.finishRequest(respond)
+	} else {
+		e.upload.release()
+		_ = c.SetWriteDeadline(time.Now().Add(refusalTimeout))
+		e.sendBytes(formatLastResponse(newBufferRefusal("response")))
+	}
+	e.isBroken = true
 }

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -84,18 +85,29 @@ func TestRequestBehindAWaitingOneIsAnsweredInOrder(t *testing.T) {
 	})
 }
 
-func TestViewerThatWakesOnAFullPortIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, Options{Changes: idleFeed{}, MaxConnections: 8, HeaderTimeout: time.Minute}, nil)
-		viewer := f.startViewers(1)[0]
-		for range 8 {
-			f.dialServer()
-		}
-		actual := viewer.readReply(http.MethodGet)
-		if requireProblem(t, actual, 429, "overloaded", "HTTP connections"); !actual.isLastReply {
-			t.Errorf("reply=%+v, expected the connection's last", actual)
-		}
-	})
+func TestViewerThatWakesOnAFullPortGetsALastResponse(t *testing.T) {
+	for _, hasMemory := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startFixture(t, Options{Changes: idleFeed{}, MaxConnections: 8, HeaderTimeout: time.Minute, MaxConnectionAge: -1}, nil)
+			viewer, limiter := f.startViewers(1)[0], f.server.options.Limiter
+			for range 8 {
+				f.dialServer()
+			}
+			for isFull := hasMemory; !isFull; {
+				charge := quota.Charge{Pool: limiter.Responses, Tenant: &limiter.GetTenant("").Responses}
+				isFull = !charge.TryAdd(unchargedBytes)
+			}
+			actual := viewer.readReply(http.MethodGet)
+			if hasMemory {
+				requireEmptyPage(t, actual)
+			} else {
+				requireProblem(t, actual, 429, "overloaded", "response bodies")
+			}
+			if !actual.isLastReply {
+				t.Errorf("reply=%+v, expected the connection's last", actual)
+			}
+		})
+	}
 }
 
 func TestShutdownAnswersTheWaitingViewers(t *testing.T) {

@@ -47,6 +47,20 @@ about 25 ms to 640 ms and stayed there. Requests of a high priority waited as lo
 overload, and refusals would still wait. A fix needs a cost of results in admission control, or a delay that counts only other tenants' requests.
 
 **The first second.** The controller needs tens of milliseconds to react. In that first second the quiet p99 is 100 to 215 ms in virtual time, also with small values. Until the gateway has
-read a request, it cannot know its tenant, so only a queue per tenant between parsing and execution could shorten that. It was not built.
+read a request, it cannot know its tenant, so only a queue per tenant between parsing and execution could shorten that.
+
+**Failed attempt: turns for every execution.** Each HTTP request took a turn of 100 µs before it ran, with a burst of 2 ms, and the controller saw that wait. The first column has three to eight runs, and the second
+two or three on four busy cores, where the quiet p99 alone was 2 to 6 ms.
+
+| Variant | Quiet p99 in the first second, virtual time, ms | Beside gets of 100 KiB, real processes, ms |
+| --- | --- | --- |
+| None | 94 to 115 | 13, 16 |
+| A burst of 2 ms for refusals and accepts, instead of 16 | 43 to 55 | |
+| 400 µs pass per CPU delay | 17 to 22 | 4.6, 6.8 |
+| A finished request refunds its turn, so only a rise of the concurrency waits; 100 to 400 µs | 59 to 80 | 7.5 to 12 |
+| That, without refunds for a closed loop that is being refused | 21 to 39 | 9 to 11 |
+
+Only the plain rate meets the test's 21 ms, and it is unsafe. A steady load above it, or on a gateway that shares its CPU, would stand in that queue, and the controller would shed it without end. The last variant has the same
+feedback once a burst has started the refusals. The refund alone is safe but fixes neither test. None was kept.
 
 **Tests.** `sim.TestFloodSparesOtherCalls`, and, expected to fail, `sim.TestExpectedFailureStartOfFloodDelaysOtherTenant` and `test/knownissues/security/check_flood_delays_tenants.py`.
