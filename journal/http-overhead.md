@@ -30,6 +30,35 @@ Such a flood must wait, and its own refusal latency and timeouts miss their targ
 The loop keeps `http.ReadRequest` as the only parser. It has no goroutine, context or header map per response, and it answers invalid requests itself, where the old code
 recognized net/http's errors by their text. A model's comparison with the release on 28,000 raw requests differed only in `OPTIONS *`, which now gets 404.
 
+## The flood by arithmetic
+
+A C program with one `epoll` loop, one read and one write per request, and no parser gives the floor. Both servers had one core of a busy machine, beside 800 callers on two others, in runs of 3 s.
+This server ran under the profiler, with a constant refusal.
+
+| Body | Floor | Refusals a second | This server | Refusals a second |
+| --- | --- | --- | --- | --- |
+| 2 KB, two runs | 12.6, 11.1 µs | 80,000, 90,000 | 30.7, 29.1 µs | 33,000, 35,000 |
+| 16 KB | 14.6 µs | 69,000 | 36.2 µs | 28,000 |
+
+System calls take 60% of this server's time, the parser 10%, and skipping the body and the deadlines 4% each. Go's poller needs a read that finds nothing before each wait. So a parser of our own without allocations
+would save about a fifth, and the rest needs an event loop in place of a goroutine per connection. Neither was built, for this reason:
+
+- `overload-http-flood` needs 84,000 refusals a second for a p99 of 50 ms. That is 1.0 of the gateways' 3 CPUs at the floor, and 2.5 here. The other tenants use 1.1.
+- At the floor the gateways would be 70% busy instead of 36% before they served any of the flood. The mean wait in a shared CPU then about doubles, so a p99 ratio of 1.5 would be in doubt even there.
+- Making the callers wait is cheaper than any refusal rate: 9,000 callers with a timeout of 2 s reconnect 4,500 times a second, about 0.6 CPUs.
+
+Two ways to spend less on a flood that times out were tried on 32 vCPUs, in one run each with a burst of 8 s. Neither was kept.
+
+| Variant | Steal, s | Gateways' CPU in the burst | Others' p99 ratio | Timeouts |
+| --- | --- | --- | --- | --- |
+| Neither | 94 | 0.80 | 10 | 88% |
+| A refusal that gets no turn is charged for the reconnection | 100 | 0.73 | 8.2 | 90% |
+| A refusal leaves after 40% of its timeout, so that six attempts need no reconnection | 116 | 0.83 | 14, and 0.9% failed | 86% |
+| Neither, and no [inferred actions](http-actions.md) | 0.1 | 0.87 | 2.7 | 83% |
+| The charge, and three refusals per served request | 0.1 | 0.86 | 4.4 | 81% |
+
+In the quiet runs the controller gave whatever the refusals saved to the flood's admitted requests: the goodput was 1.2 and 1.5 times the capacity. So its target and the first second decide the others' p99, not the cost of a refusal.
+
 ## Design
 
 - **A connection has a window of 200 µs, and a refusal one of 50 µs.** A refusal that waits delays its own tenant, and a connection that waits delays everyone's.
@@ -55,7 +84,7 @@ The flood's own broken actions rose from about 0.3 to 0.5, because more of its f
 - **Closing a handshake after 2 s,** as in the table, would by arithmetic reset real clients when a full port reconnects. The limit is 5 s, so a burst's backlog can take spare CPU time for that long.
   1,800 simultaneous HTTPS clients were all served in 3.0 s. Of 4,000, the 1,952 beyond the port's limit were reset, as before.
 - **Counting only connections with a request** toward the limit of three quarters raised another tenant's first call in a flood from under 10 to 13 ms. Only waiting handshakes are left out.
-- **The hostile flood of handshakes** still fails 20 of 20 puts. Its 6,600 goroutines and their buffers hold 170 MiB, so the collector takes 60% of the CPU, and the accept loops fall behind.
+- **The hostile flood of handshakes** still failed 20 of 20 puts, until [a queue by host](bugs/handshakes-of-one-host.md). Its 6,600 goroutines and their buffers hold 170 MiB, so the collector takes 60% of the CPU, and the accept loops fall behind.
   A rate of 15% of the CPU per port failed 17, and letting the port evict from the queue for slots failed 20. Waiting connections would have to hold no goroutine.
 - **A bound of 8 MiB on overdue large reads** took the refusal p99 of `TestBurstOfLargeScansIsRefusedQuicklyAndEnds` from under 0.1 to 1.5 s in five of five runs, so it stays at 38 MiB.
 
@@ -64,5 +93,5 @@ The flood's own broken actions rose from about 0.3 to 0.5, because more of its f
 - **A pool that lacks connections stays behind for the whole burst.** Its requests wait in the client until they are nearly due, and each timeout closes another connection.
   The gateway sees little load and refuses nothing, so in seed 3 about 95% of the burst's actions fail. Shedding by the wait of handshakes would let a caller without a token cause refusals.
 - **The TLS input buffers are still freed by reflection.** By reading, the alternatives are worse. Package tls never shrinks a buffer, so measuring its size from our `Read` bounds memory only by closing
-  connections, which the Redis protocol cannot do safely. Decrypting with the secrets of `KeyLogWriter` needs both directions of a record layer of our own.
+  connections, which the Redis protocol cannot do safely. It would also leave each of the SDK's 4,096 connections about 7 KiB, where it now keeps none. Decrypting with the secrets of `KeyLogWriter` needs both directions of a record layer of our own.
 - **The code grew by about 370 lines,** which misses the aim of less code.
