@@ -178,7 +178,7 @@ func (f *transferFlags) printLoss(command *cobra.Command, name string, loss back
 	}
 	if loss.SuccessorID != 0 {
 		result["successor_cluster_id"] = backup.Hex(loss.SuccessorID)
-		lines = append(lines, fmt.Sprintf("A switchover with cluster %s was unfinished. Any writes that it has accepted since are missing here.",
+		lines = append(lines, fmt.Sprintf("A switchover with cluster %s was unfinished. Any write that it has accepted is missing here.",
 			backup.Hex(loss.SuccessorID)))
 	}
 	lines = append(lines, "Keep every client away from the other cluster, which may accept writes too.")

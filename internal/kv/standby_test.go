@@ -13,7 +13,8 @@ func newStandbyPositions(version uint64) []*wire.StandbyPosition {
 
 func (f *fixture) applyStandbyStep(step *wire.StandbyStep) *wire.Result {
 	step.NamespaceId = testNamespaceID
-	return f.applyIn(testNamespaceID, f.newRestoreStep(testBackupID, &wire.RestoreStep{Action: &wire.RestoreStep_StandbyStep{StandbyStep: step}}))[0]
+	operation := f.newRestoreStep(testBackupID, &wire.RestoreStep{Action: &wire.RestoreStep_StandbyStep{StandbyStep: step}})
+	return f.applyIn(testNamespaceID, operation)[0]
 }
 
 func (f *fixture) changeRole(mode wire.RoleMode, epoch uint64) *wire.Result {
@@ -61,7 +62,9 @@ func FuzzStandbyChanges(f *testing.F) {
 	}}
 	encoded, err := (&wire.ChangeLog{Changes: []*wire.LoggedChange{{
 		Hash: 9, Change: &wire.Change{PartitionKey: []byte("p"), Version: 3, Mutations: []*wire.Mutation{put, expire}},
-		Details: &wire.ChangeDetails{ListMutations: []*wire.Mutation{{Type: wire.MutationDeletePrefix}}, Records: []*wire.BackupRecord{fence}},
+		Details: &wire.ChangeDetails{
+			ListMutations: []*wire.Mutation{{Type: wire.MutationDeletePrefix}}, Records: []*wire.BackupRecord{fence},
+		},
 	}}}).MarshalVT()
 	requireNoError(f, err)
 	f.Add(encoded)
@@ -71,7 +74,9 @@ func FuzzStandbyChanges(f *testing.F) {
 		for _, mode := range []wire.RoleMode{wire.RoleDraining, wire.RoleFrozen, wire.RoleStandby} {
 			requireCode(t, standby.changeRole(mode, 1), wire.CodeOK)
 		}
-		changes := &wire.StandbyChanges{Epoch: 1, FromPositions: newStandbyPositions(1), ToPositions: newStandbyPositions(3), Changes: encoded}
+		changes := &wire.StandbyChanges{
+			Epoch: 1, FromPositions: newStandbyPositions(1), ToPositions: newStandbyPositions(3), Changes: encoded,
+		}
 		step := &wire.StandbyStep{Action: &wire.StandbyStep_ApplyChanges{ApplyChanges: changes}}
 		if standby.applyStandbyStep(step).Code == wire.CodeOK {
 			requireCode(t, standby.applyStandbyStep(step), wire.CodeConditionFailed)
