@@ -52,3 +52,4 @@ On real processes that shared 4 cores, with SDK actions of 301 calls in four req
 | 30,000; 80 | None of 1,612 refused | None of 1,523 refused |
 
 With a limit of 5,000 on 4 gateways, HTTP batches got 4,981 to 5,025 after the first 8 s. Redis pipelines through a sidecar got 4,853 to 5,338. They named no actions, and about a tenth of those broke.
+With `KVGATE.ACTION` they got 4,902 to 5,017, and none broke.

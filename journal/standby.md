@@ -55,7 +55,7 @@ then the target's become primary, and then the source's become the standby. Each
 switches back, and ends with a forced promotion. Each counter has one writer that tries both clusters, so its nth increment must return n. After each promotion every request ID is sent again.
 Random Redis commands, appends and purges with TTLs of 1.5 s are compared row by row. Full disks and wrong clocks are left out, since they may end a feed.
 
-120 seeds passed, half of them with a shard key and cached prefixes, with 1,490 splits, 156 killed switchovers and 240,382 retried request IDs. test/mutation plants 6 bugs for that check and 6 for directed tests.
+200 seeds passed, 140 of them with a shard key and cached prefixes. The first 120 had 1,490 splits, 156 killed switchovers and 240,382 retried request IDs. test/mutation plants 6 bugs for that check and 6 for directed tests.
 The test of late renewals first missed a scan that records dead ranges by the shard's own time, because its hash fitted in the partition cache.
 
 On real processes, a Redis pipeline's reads got `READONLY` when they shared a program with a write. The sidecar now sends them again alone.
