@@ -154,9 +154,9 @@ func (d *delayMeter) raiseBaselineDelay(elapsed time.Duration, isOverloaded, per
 	return isExcused
 }
 
-// isStanding reports whether a delay above limit keeps growing, or lasts for usualTimeConstant. The backlog of a pause is gone by then.
+// isStanding reports whether a delay above limit keeps growing, or lasts for maxStandingTime. The backlog of a pause is gone by then.
 // A slower disk or route looks like a full server, and only shedding tells them apart; see raiseBaselineDelay.
-func (d *delayMeter) isStanding(elapsed time.Duration, limit float64) bool {
+func (d *delayMeter) isStanding(elapsed, maxStandingTime time.Duration, limit float64) bool {
 	delay := d.recent.get()
 	if delay <= limit || !d.hasLongQueue() {
 		// A slow server answers in batches, so a short interruption does not end a standing queue.
@@ -172,7 +172,7 @@ func (d *delayMeter) isStanding(elapsed time.Duration, limit float64) bool {
 		d.standingSquare.add(delay*delay, 1)
 	}
 	d.standingFor += min(elapsed, delayTimeConstant)
-	return delay > significantRatio*d.standingPeak || d.standingFor > usualTimeConstant
+	return delay > significantRatio*d.standingPeak || d.standingFor > maxStandingTime
 }
 
 // isConstant reports whether the standing delay has stayed near its mean for half of usualTimeConstant. The queue
@@ -180,5 +180,7 @@ func (d *delayMeter) isStanding(elapsed time.Duration, limit float64) bool {
 func (d *delayMeter) isConstant() bool {
 	mean := d.standingDelay.get()
 	variance := d.standingSquare.get() - mean*mean
-	return d.standingFor > usualTimeConstant/2 && variance <= maxConstantVariation*maxConstantVariation*mean*mean
+	// A queue wanders by the same amount whatever its length, so a long one would look constant relative to its mean.
+	maxDeviation := maxConstantVariation * min(mean, maxLimitRatio*minDelayLimit.Seconds())
+	return d.standingFor > usualTimeConstant/2 && variance <= maxDeviation*maxDeviation
 }

@@ -17,6 +17,7 @@ func (c *Controller) detectOverloadLocked(elapsed time.Duration) bool {
 	c.capacity = max(c.demand.throughput, 1)
 	c.peakCapacity = max(c.capacity, c.flows.total.usualDemand)
 	isOverloaded := c.debtRatio > significantRatio || c.computeBacklogRatioLocked() > 1
+	maxStandingTime := c.computeMaxStandingTimeLocked()
 	isQueueing := false
 	for resource := range Downstream {
 		meter, target := &c.delays[resource], c.computeTargetsLocked(resource)
@@ -26,7 +27,7 @@ func (c *Controller) detectOverloadLocked(elapsed time.Duration) bool {
 			isOverloaded = isOverloaded || delay > target.affordable && isGrowing && c.demand.isExcessQueueing(delay)
 			isQueueing = true
 		}
-		if !meter.isStanding(elapsed, target.limit) {
+		if !meter.isStanding(elapsed, maxStandingTime, target.limit) {
 			continue
 		}
 		if !c.isStableDelayLocked(meter) {
@@ -44,6 +45,19 @@ func (c *Controller) detectOverloadLocked(elapsed time.Duration) bool {
 func (c *Controller) isStableDelayLocked(meter *delayMeter) bool {
 	return meter.isConstant() && meter.recent.get() <= c.computeMaxExcusedDelayLocked(meter) &&
 		c.flows.total.demand <= maxSteadyGrowth*c.flows.total.usualDemand
+}
+
+// computeMaxStandingTimeLocked returns how long a delay may stay above the limit. The clearer a rise of the
+// load is, the shorter that is, because every action that is admitted meanwhile prolongs the queue.
+func (c *Controller) computeMaxStandingTimeLocked() time.Duration {
+	if c.demand.isBursting() {
+		return delayTimeConstant
+	}
+	certainty := computeSignificance(c.flows.total.computeArrivalGrowth())
+	if c.demand.isSurging() {
+		certainty = 1
+	}
+	return max(time.Duration((1-certainty)*float64(usualTimeConstant)), rateTimeConstant/2)
 }
 
 // isBurstQueueingLocked reports whether a burst has built a queue that is clearly above its target.

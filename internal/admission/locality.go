@@ -27,7 +27,8 @@ func (c *Controller) SetPeersSteady(arePeersSteady bool) { c.arePeersSteady.Stor
 // computeLocalShareLocked returns 0, which sheds all actions alike, in two cases. Compactions are also for a follower's writes.
 // And the first server that a common surge overloads must protect the others, until they have detected it too.
 func (c *Controller) computeLocalShareLocked(now time.Time, report *Report) float32 {
-	if report.HasDebt || c.demand.isSurging() && !c.arePeersSteady.Load() && now.Sub(c.overloadedAt) < ReportLifetime {
+	hasSurged := c.demand.isSurging() || c.demand.isExcessQueueing(minDelayLimit.Seconds())
+	if report.HasDebt || hasSurged && !c.arePeersSteady.Load() && now.Sub(c.overloadedAt) < ReportLifetime {
 		return 0
 	}
 	return float32(c.demand.recent.offeredLocalCost / max(c.demand.recent.offeredCost, 1))

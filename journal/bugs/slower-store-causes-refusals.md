@@ -19,9 +19,10 @@ The queue of a server at its capacity follows the random arrivals, so it is rare
 - Also requiring a deviation under 8% for those 2 s still excused some, and the burst's p99 reached 1.98 s. With 10 s, it is 447 to 962 ms in the same 24 cases, against 441 to 980 before.
 
 **Longer delays.** The first bound was a third of an assumed timeout of at least 1.6 s, and 1/16 of it per request. The controller now knows the requests' real remaining time, and accepts a constant delay while one more stage
-than an action has would still fit into its harmonic mean. With 6 stages and 2 s, 120 and 180 ms more refuse nothing in 5 seeds at each of 15, 50 and 80% of the capacity, and neither does 0 to 240 ms.
+than an action has would still fit into its harmonic mean. With 6 stages and 2 s, 120 and 180 ms more refuse nothing in 5 seeds at each of 15, 50 and 80% of the capacity. 0 to 240 ms refuses nothing at 50 and 80%.
+A bound relative to the mean let a real queue pass as constant in 1 of 40 runs at the capacity, and a burst then broke 1,642 actions. So the deviation is also at most 12.5 ms.
 
-**What remains.** At 50 actions/s, a delay of 0 to 240 ms has too few samples to look constant, and up to 22% of the actions of a run of 30 s are refused. The same holds for 0 to 360 ms at any rate. From 250 ms on, which is
+**What remains.** At 150 actions/s or fewer, a delay of 0 to 240 ms has too few samples to look constant, and up to a fifth of the actions of a run of 30 s are refused. With 0 to 360 ms it is up to a third, at any rate. From 250 ms on, which is
 three quarters of the timeout, about half are refused. Only the resource's utilization would tell such a delay from a queue, and a remote disk or a route does not give that.
 
 **Tests.** In `admission`: the cases of `TestDelayThatLoadDoesNotCauseRefusesNothing`. `TestQueueAtTheCapacityIsNotExcused` fails with the second attempt.
