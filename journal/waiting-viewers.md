@@ -15,6 +15,8 @@ When 10,000 viewers arrived at once, their reads took all the CPU time that they
 
 The live heap per HTTP viewer, with 4,000 of them, was 5.5 KiB, and 11 KiB with TLS. So a gateway holds 12,800, or half as many with TLS, in about 70 MiB. The limit for all protocols doubled to 16,384.
 
+In virtual time, a write that wakes 1,500 viewers leaves another tenant's p99 at 10.7 ms, and raises it to 39 ms without the turns (`TestViewersThatWakeTogetherSpareOtherCalls`).
+
 ## What went wrong on the way
 
 Refusing a page whose turn was over 1.2 s away caused a cycle of refusals and reconnections, which took half of the gateway's CPU time. A read now queues for as long as its own wait allows, and a first read is suspended
