@@ -423,8 +423,10 @@ type OpenRangeRequest struct {
 	Namespaces *NamespaceSet `protobuf:"bytes,160,opt,name=namespaces,proto3" json:"namespaces,omitempty"`
 	// The caller knows BackupRecord.keyed. Otherwise a read that reaches such a record fails.
 	AcceptsKeyedRecords bool `protobuf:"varint,120,opt,name=accepts_keyed_records,json=acceptsKeyedRecords,proto3" json:"accepts_keyed_records,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The caller reads no entries. A node that knows this field keeps no snapshot, and answers with snapshot_id 0.
+	StateOnly     bool `protobuf:"varint,480,opt,name=state_only,json=stateOnly,proto3" json:"state_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenRangeRequest) Reset() {
@@ -495,6 +497,13 @@ func (x *OpenRangeRequest) GetNamespaces() *NamespaceSet {
 func (x *OpenRangeRequest) GetAcceptsKeyedRecords() bool {
 	if x != nil {
 		return x.AcceptsKeyedRecords
+	}
+	return false
+}
+
+func (x *OpenRangeRequest) GetStateOnly() bool {
+	if x != nil {
+		return x.StateOnly
 	}
 	return false
 }
@@ -1293,7 +1302,7 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\x0eis_weak_digest\x18\x06 \x01(\bR\fisWeakDigest\x12#\n" +
 	"\rpartition_tag\x18\a \x01(\fR\fpartitionTag\x12 \n" +
 	"\vexpiry_hour\x18\xe8\x02 \x01(\rR\n" +
-	"expiryHour\"\x94\x02\n" +
+	"expiryHour\"\xb4\x02\n" +
 	"\x10OpenRangeRequest\x123\n" +
 	"\n" +
 	"hash_range\x18\x01 \x01(\v2\x14.kvgate.v1.HashRangeR\thashRange\x12!\n" +
@@ -1304,7 +1313,9 @@ const file_internal_wire_backup_proto_rawDesc = "" +
 	"\n" +
 	"namespaces\x18\xa0\x01 \x01(\v2\x17.kvgate.v1.NamespaceSetR\n" +
 	"namespaces\x122\n" +
-	"\x15accepts_keyed_records\x18x \x01(\bR\x13acceptsKeyedRecords\"\xda\x01\n" +
+	"\x15accepts_keyed_records\x18x \x01(\bR\x13acceptsKeyedRecords\x12\x1e\n" +
+	"\n" +
+	"state_only\x18\xe0\x03 \x01(\bR\tstateOnly\"\xda\x01\n" +
 	"\x11OpenRangeResponse\x12+\n" +
 	"\afailure\x18\x01 \x01(\v2\x11.kvgate.v1.ResultR\afailure\x12\x1f\n" +
 	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +

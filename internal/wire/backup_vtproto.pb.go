@@ -171,6 +171,7 @@ func (m *OpenRangeRequest) CloneVT() *OpenRangeRequest {
 	r.ClusterId = m.ClusterId
 	r.Namespaces = m.Namespaces.CloneVT()
 	r.AcceptsKeyedRecords = m.AcceptsKeyedRecords
+	r.StateOnly = m.StateOnly
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -675,6 +676,9 @@ func (this *OpenRangeRequest) EqualVT(that *OpenRangeRequest) bool {
 		return false
 	}
 	if !this.Namespaces.EqualVT(that.Namespaces) {
+		return false
+	}
+	if this.StateOnly != that.StateOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1560,6 +1564,18 @@ func (m *OpenRangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StateOnly {
+		i--
+		if m.StateOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1e
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Namespaces != nil {
 		size, err := m.Namespaces.MarshalToSizedBufferVT(dAtA[:i])
@@ -2480,6 +2496,9 @@ func (m *OpenRangeRequest) SizeVT() (n int) {
 	if m.Namespaces != nil {
 		l = m.Namespaces.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StateOnly {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3899,6 +3918,26 @@ func (m *OpenRangeRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StateOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6474,6 +6513,26 @@ func (m *OpenRangeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 480:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StateOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// FleetUsageReport has the tenants with a fleet limit that a gateway has seen since its previous report.
+// FleetUsageReport has the tenants with a fleet limit that a gateway has seen since its previous report, or has a throttle for.
 type FleetUsageReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenants       []*FleetUsage          `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
@@ -83,6 +83,7 @@ type FleetUsage struct {
 	ResumedCalls uint64 `protobuf:"varint,8,opt,name=resumed_calls,json=resumedCalls,proto3" json:"resumed_calls,omitempty"`
 	// The gateway's current throttle, if any. A node that does not know the tenant continues from it.
 	Throttle      *FleetThrottle `protobuf:"bytes,7,opt,name=throttle,proto3" json:"throttle,omitempty"`
+	ThrottleAgeMs uint32         `protobuf:"varint,9,opt,name=throttle_age_ms,json=throttleAgeMs,proto3" json:"throttle_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,7 +174,14 @@ func (x *FleetUsage) GetThrottle() *FleetThrottle {
 	return nil
 }
 
-// FleetThrottles has every tenant that is being throttled, also those that the gateway has not seen.
+func (x *FleetUsage) GetThrottleAgeMs() uint32 {
+	if x != nil {
+		return x.ThrottleAgeMs
+	}
+	return 0
+}
+
+// FleetThrottles has every tenant that is being throttled or is in debt, also those that the gateway has not seen.
 type FleetThrottles struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Throttles []*FleetThrottle       `protobuf:"bytes,1,rep,name=throttles,proto3" json:"throttles,omitempty"`
@@ -238,8 +246,10 @@ type FleetThrottle struct {
 	// The estimates behind start_fraction.
 	StartsPerSecond float32 `protobuf:"fixed32,5,opt,name=starts_per_second,json=startsPerSecond,proto3" json:"starts_per_second,omitempty"`
 	CallsPerAction  float32 `protobuf:"fixed32,6,opt,name=calls_per_action,json=callsPerAction,proto3" json:"calls_per_action,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The calls that the tenant has yet to repay.
+	DebtCalls     float32 `protobuf:"fixed32,7,opt,name=debt_calls,json=debtCalls,proto3" json:"debt_calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FleetThrottle) Reset() {
@@ -314,13 +324,20 @@ func (x *FleetThrottle) GetCallsPerAction() float32 {
 	return 0
 }
 
+func (x *FleetThrottle) GetDebtCalls() float32 {
+	if x != nil {
+		return x.DebtCalls
+	}
+	return 0
+}
+
 var File_internal_wire_fleet_limit_proto protoreflect.FileDescriptor
 
 const file_internal_wire_fleet_limit_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/wire/fleet_limit.proto\x12\tkvgate.v1\"C\n" +
 	"\x10FleetUsageReport\x12/\n" +
-	"\atenants\x18\x01 \x03(\v2\x15.kvgate.v1.FleetUsageR\atenants\"\xd7\x02\n" +
+	"\atenants\x18\x01 \x03(\v2\x15.kvgate.v1.FleetUsageR\atenants\"\xff\x02\n" +
 	"\n" +
 	"FleetUsage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
@@ -330,11 +347,12 @@ const file_internal_wire_fleet_limit_proto_rawDesc = "" +
 	"\x15offered_running_calls\x18\x05 \x01(\x04R\x13offeredRunningCalls\x12%\n" +
 	"\x0eadmitted_calls\x18\x06 \x01(\x12R\radmittedCalls\x12#\n" +
 	"\rresumed_calls\x18\b \x01(\x04R\fresumedCalls\x124\n" +
-	"\bthrottle\x18\a \x01(\v2\x18.kvgate.v1.FleetThrottleR\bthrottle\"i\n" +
+	"\bthrottle\x18\a \x01(\v2\x18.kvgate.v1.FleetThrottleR\bthrottle\x12&\n" +
+	"\x0fthrottle_age_ms\x18\t \x01(\rR\rthrottleAgeMs\"i\n" +
 	"\x0eFleetThrottles\x126\n" +
 	"\tthrottles\x18\x01 \x03(\v2\x18.kvgate.v1.FleetThrottleR\tthrottles\x12\x1f\n" +
 	"\vinterval_ms\x18\x02 \x01(\rR\n" +
-	"intervalMs\"\xea\x01\n" +
+	"intervalMs\"\x89\x02\n" +
 	"\rFleetThrottle\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0estart_fraction\x18\x02 \x01(\x02R\rstartFraction\x12)\n" +
@@ -342,7 +360,9 @@ const file_internal_wire_fleet_limit_proto_rawDesc = "" +
 	"\n" +
 	"blocked_ms\x18\x04 \x01(\rR\tblockedMs\x12*\n" +
 	"\x11starts_per_second\x18\x05 \x01(\x02R\x0fstartsPerSecond\x12(\n" +
-	"\x10calls_per_action\x18\x06 \x01(\x02R\x0ecallsPerActionB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
+	"\x10calls_per_action\x18\x06 \x01(\x02R\x0ecallsPerAction\x12\x1d\n" +
+	"\n" +
+	"debt_calls\x18\a \x01(\x02R\tdebtCallsB(Z&github.com/kiwave/kvgate/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_fleet_limit_proto_rawDescOnce sync.Once

@@ -58,6 +58,7 @@ func (m *FleetUsage) CloneVT() *FleetUsage {
 	r.AdmittedCalls = m.AdmittedCalls
 	r.ResumedCalls = m.ResumedCalls
 	r.Throttle = m.Throttle.CloneVT()
+	r.ThrottleAgeMs = m.ThrottleAgeMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -104,6 +105,7 @@ func (m *FleetThrottle) CloneVT() *FleetThrottle {
 	r.BlockedMs = m.BlockedMs
 	r.StartsPerSecond = m.StartsPerSecond
 	r.CallsPerAction = m.CallsPerAction
+	r.DebtCalls = m.DebtCalls
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -178,6 +180,9 @@ func (this *FleetUsage) EqualVT(that *FleetUsage) bool {
 	if this.ResumedCalls != that.ResumedCalls {
 		return false
 	}
+	if this.ThrottleAgeMs != that.ThrottleAgeMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -246,6 +251,9 @@ func (this *FleetThrottle) EqualVT(that *FleetThrottle) bool {
 		return false
 	}
 	if this.CallsPerAction != that.CallsPerAction {
+		return false
+	}
+	if this.DebtCalls != that.DebtCalls {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -332,6 +340,11 @@ func (m *FleetUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ThrottleAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ThrottleAgeMs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.ResumedCalls != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumedCalls))
@@ -463,6 +476,12 @@ func (m *FleetThrottle) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DebtCalls != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.DebtCalls))))
+		i--
+		dAtA[i] = 0x3d
+	}
 	if m.CallsPerAction != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.CallsPerAction))))
@@ -550,6 +569,9 @@ func (m *FleetUsage) SizeVT() (n int) {
 	if m.ResumedCalls != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumedCalls))
 	}
+	if m.ThrottleAgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ThrottleAgeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -596,6 +618,9 @@ func (m *FleetThrottle) SizeVT() (n int) {
 		n += 5
 	}
 	if m.CallsPerAction != 0 {
+		n += 5
+	}
+	if m.DebtCalls != 0 {
 		n += 5
 	}
 	n += len(m.unknownFields)
@@ -900,6 +925,25 @@ func (m *FleetUsage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThrottleAgeMs", wireType)
+			}
+			m.ThrottleAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ThrottleAgeMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1150,6 +1194,17 @@ func (m *FleetThrottle) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.CallsPerAction = float32(math.Float32frombits(v))
+		case 7:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DebtCalls", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.DebtCalls = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1474,6 +1529,25 @@ func (m *FleetUsage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThrottleAgeMs", wireType)
+			}
+			m.ThrottleAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ThrottleAgeMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1728,6 +1802,17 @@ func (m *FleetThrottle) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.CallsPerAction = float32(math.Float32frombits(v))
+		case 7:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DebtCalls", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.DebtCalls = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
