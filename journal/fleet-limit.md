@@ -39,6 +39,10 @@ which inflated the estimate. Actions of 15 s still swing between 0.1 and 2.0 in 
 With actions of 30 ms, every case is between 0.94 and 1.05 and breaks no action: 1.2 to 20 times the limit, half of the load on one gateway, gateways that come and go, a failover every 9 s, short bursts,
 and limits of 100, 10 and 0.5 actions per second. The last has only 90 actions in a run. With five other seeds, one run of 80 actions gave 0.89. At three quarters of the limit, at most 0.7% of the actions are refused.
 
+The tester found that each failover dropped the debt. With a burst of 30 times the limit in every fifth second and a failover every 12 s, the model gave 1.52 to 2.08. Passing the debt on in the throttle gave 1.37 to 1.40,
+and also repeating the admitted calls of unanswered reports 1.24 to 1.35. A report whose answer is lost then counts twice. The new leader credits the age of the throttle, or steady tenants get 0.89.
+The rest is probably the maximum debt, which one burst during a failover exceeds. Bursts of 10 times the limit with nothing between them get 0.78 to 1.01, with or without the debt passed on.
+
 ## Measurements
 
 On real processes that shared 4 cores, with SDK actions of 301 calls in four requests. A cell has the calls per second in each 10 s from the start of the load, so the first includes the burst. No action broke.

@@ -40,8 +40,8 @@ func (g *Gateway) runUsageReports() {
 			}
 			continue
 		}
-		if node := reporter.selectNode(time.Now()); node != nil {
-			reporter.exchangeUsage(node, report)
+		if node := reporter.selectNode(time.Now()); node == nil || !reporter.exchangeUsage(node, report) {
+			g.limiter.ReturnUsage(report)
 		}
 		contexttime.Sleep(g.ctx, addJitter(reporter.interval))
 	}
@@ -68,8 +68,8 @@ func (r *usageReporter) selectNode(now time.Time) *storageNode {
 	return nil
 }
 
-// exchangeUsage drops a report that fails. The throttles stay for quota.MaxThrottleAge.
-func (r *usageReporter) exchangeUsage(node *storageNode, report *wire.FleetUsageReport) {
+// exchangeUsage reports whether node has answered. If not, the throttles stay for quota.MaxThrottleAge.
+func (r *usageReporter) exchangeUsage(node *storageNode, report *wire.FleetUsageReport) bool {
 	ctx, cancel := context.WithTimeout(r.ctx, usageExchangeTimeout)
 	defer cancel()
 	answer := &wire.FleetThrottles{}
@@ -84,4 +84,5 @@ func (r *usageReporter) exchangeUsage(node *storageNode, report *wire.FleetUsage
 	} else if r.failureCount++; r.failureCount >= maxUsageFailureCount {
 		r.avoidedUntil[node.id] = time.Now().Add(usageNodeBackoff)
 	}
+	return err == nil
 }

@@ -102,7 +102,7 @@ func (f *FleetBuckets) advanceBuckets(seconds float64) {
 	f.throttles = nil
 	for name, bucket := range f.buckets {
 		bucket.advanceTime(seconds)
-		if throttle := bucket.computeThrottle(name); throttle.StartFraction < 1 {
+		if throttle := bucket.computeThrottle(name); throttle.StartFraction < 1 || throttle.DebtCalls > 0 {
 			f.throttles = append(f.throttles, throttle)
 		} else if bucket.isIdle() {
 			delete(f.buckets, name)
@@ -110,10 +110,11 @@ func (f *FleetBuckets) advanceBuckets(seconds float64) {
 	}
 }
 
-// newFleetBucket returns a full bucket, or an empty one if another node has been throttling the tenant.
+// newFleetBucket returns a full bucket, or continues from the throttle of another node.
 func newFleetBucket(usage *wire.FleetUsage) *fleetBucket {
 	b := &fleetBucket{limit: float64(max(usage.MaxCallsPerSecond, 1))}
 	if throttle := usage.Throttle; throttle != nil {
+		b.tokens = b.limit*float64(usage.ThrottleAgeMs)/1000 - float64(throttle.DebtCalls)
 		b.admittedCallRate = b.limit
 		b.startRate = float64(throttle.StartsPerSecond)
 		b.recentStarts = burstActions
@@ -188,7 +189,7 @@ func (b *fleetBucket) computeThrottle(name string) *wire.FleetThrottle {
 	throttle := &wire.FleetThrottle{
 		Name: name, StartFraction: computeFraction(callRate, b.startRate*actionCalls), RunningFraction: 1,
 		BlockedMs: uint32(max(-b.tokens/b.limit-repayment, 0) * 1000), StartsPerSecond: float32(b.startRate),
-		CallsPerAction: float32(actionCalls),
+		CallsPerAction: float32(actionCalls), DebtCalls: float32(max(-b.tokens, 0)),
 	}
 	if b.blockedSeconds > runningGraceSeconds {
 		throttle.RunningFraction = computeFraction(b.limit+(b.tokens+2*repayment*b.limit)/horizon, b.runningCallRate)

@@ -87,6 +87,8 @@ func (m *fleetModel) exchangeUsage(index int, gateway *Limiter) {
 	if report := gateway.TakeUsage(m.getTime()); m.buckets != nil {
 		throttles := m.buckets.ExchangeUsage(m.getTime(), report)
 		m.schedule(2*time.Millisecond, func() { gateway.SetThrottles(m.getTime(), throttles) })
+	} else {
+		gateway.ReturnUsage(report)
 	}
 	interval := float64(ComputeReportInterval(m.gatewayCount)) * (0.75 + m.random.Float64()/2)
 	m.schedule(time.Duration(interval), func() { m.exchangeUsage(index, gateway) })
@@ -219,6 +221,17 @@ func TestFleetLimitHoldsWithinATenth(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// A burst that passes during a failover exceeds the maximum debt, so the ratio is above 1.1. A forgiven debt gives over 1.5.
+func TestFleetDebtSurvivesAFailover(t *testing.T) {
+	_, ratio := runFleet(fleetCase{
+		gatewayCount: 4, limit: 30_100, actionCalls: 301, failoverInterval: 12 * time.Second, warmUp: 20 * time.Second,
+		duration: 80 * time.Second, getLoad: func(now time.Duration) float64 { return 30 * float64(max(1-now/time.Second%5, 0)) },
+	})
+	if ratio < 0.9 || ratio > 1.3 {
+		t.Errorf("ratio=%.3f, expected 0.9 to 1.3", ratio)
 	}
 }
 

@@ -102,17 +102,32 @@ func (l *Limiter) TakeUsage(now time.Time) (report *wire.FleetUsageReport) {
 		if report == nil {
 			report = &wire.FleetUsageReport{}
 		}
-		if f.offeredStarts == 0 && f.offeredRunningCalls == 0 && f.admittedCalls == 0 {
+		if f.offeredStarts == 0 && f.offeredRunningCalls == 0 && f.admittedCalls == 0 && f.getCurrent(now) == nil {
 			return
 		}
 		report.Tenants = append(report.Tenants, &wire.FleetUsage{
 			Name: quota.name, MaxCallsPerSecond: quota.MaxFleetCallsPerSecond, OfferedStarts: f.offeredStarts,
 			AdmittedStarts: f.admittedStarts, OfferedRunningCalls: f.offeredRunningCalls, AdmittedCalls: f.admittedCalls,
 			ResumedCalls: f.resumedCalls, Throttle: f.getCurrent(now),
+			ThrottleAgeMs: uint32(min(now.Sub(f.receivedAt), MaxThrottleAge).Milliseconds()),
 		})
 		*f = fleetThrottle{current: f.current, receivedAt: f.receivedAt, startCredit: f.startCredit}
 	})
 	return report
+}
+
+// ReturnUsage adds the admitted calls of a report that got no answer to the next one. It drops those of a tenant without a valid
+// throttle, so that a long outage accumulates no debt.
+func (l *Limiter) ReturnUsage(report *wire.FleetUsageReport) {
+	for _, usage := range report.Tenants {
+		if tenant := (*l.configuredTenants.Load())[usage.Name]; tenant != nil && usage.Throttle != nil {
+			tenant.mutex.Lock()
+			tenant.fleet.admittedStarts += usage.AdmittedStarts
+			tenant.fleet.admittedCalls += usage.AdmittedCalls
+			tenant.fleet.resumedCalls += usage.ResumedCalls
+			tenant.mutex.Unlock()
+		}
+	}
 }
 
 // SetThrottles replaces the throttles of all tenants. It retains them.
