@@ -43,7 +43,8 @@ func (f *sourceFlags) runWithClusters(
 	return flags.runStorageTransfer(command, func(ctx context.Context, target *backup.Cluster, _ *transport.Pool) error {
 		source, pool, err := flags.connectStorage(ctx, &from)
 		if transport.FindDenial(err) != nil {
-			return usageError{fmt.Errorf("--from=%s does not accept --from-credentials=%q: %s", f.location, f.credentials, err.Error())}
+			// A wrapped denial would get the advice for --credentials.
+			return exitError{fmt.Errorf("--from=%s: %s", f.location, err.Error()), exitDenied, "Check --from-credentials."}
 		}
 		if err != nil {
 			exitCode, _ := classifyError(err, command.CommandPath())
