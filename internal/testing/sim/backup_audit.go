@@ -102,9 +102,14 @@ func (b *BackupAudit) runWorker(ctx context.Context, store objectstore.Store, nu
 // Verify must follow FeedAudit.Verify. It returns the number of restores that it has compared, and any violation.
 func (b *BackupAudit) Verify(ctx context.Context) (restoreCount int, err error) {
 	for number := 1; number <= backupWorkerCount; number++ {
-		process, stop := context.WithTimeout(ctx, 3*time.Second)
-		err := b.runWorker(process, b.store, number)
-		if stop(); err != nil && !b.HasWrongClocks {
+		// The timeout stops the worker. A worker that has not read the configuration by then returns it as an error.
+		err := context.DeadlineExceeded
+		for timeout := 3 * time.Second; errors.Is(err, context.DeadlineExceeded) && timeout <= 12*time.Second; timeout *= 2 {
+			process, stop := context.WithTimeout(ctx, timeout)
+			err = b.runWorker(process, b.store, number)
+			stop()
+		}
+		if err != nil && !b.HasWrongClocks {
 			return 0, fmt.Errorf("run worker %d: %w", number, err)
 		}
 	}
