@@ -59,3 +59,8 @@ Random Redis commands, appends and purges with TTLs of 1.5 s are compared row by
 The test of late renewals first missed a scan that records dead ranges by the shard's own time, because its hash fitted in the partition cache.
 
 On real processes, a Redis pipeline's reads got `READONLY` when they shared a program with a write. The sidecar now sends them again alone.
+
+## State reads take no snapshot slot
+
+The tester saw a switchover wait for over 75 s beside five slow backups, because each read of a shard's state took one of a node's 16 snapshot slots. Such reads now set `state_only`, and have a limit of their own.
+Seeding still shares the slots with backups, and a killed worker holds its slots for a minute.

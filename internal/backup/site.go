@@ -153,7 +153,7 @@ func (c *Cluster) FetchRoles(ctx context.Context) (*wire.ShardState, error) {
 
 // readShardState returns the confirmed state of the shard of the first hash.
 func (c *Cluster) readShardState(ctx context.Context, hashRange *wire.HashRange) (*wire.OpenRangeResponse, error) {
-	shard, err := c.openSnapshot(ctx, &wire.OpenRangeRequest{HashRange: hashRange, RowsOnly: true})
+	shard, err := c.openSnapshot(ctx, &wire.OpenRangeRequest{HashRange: hashRange, RowsOnly: true, StateOnly: true})
 	if err != nil {
 		return nil, fmt.Errorf("read the state of hash=%016x: %w", hashRange.First, err)
 	}

@@ -46,6 +46,8 @@ type snapshot struct {
 type traversal struct {
 	targetBytes uint64
 	rowsOnly    bool
+	// stateOnly means that visit reads no entries.
+	stateOnly bool
 	// namespaces is nil, or lets the node leave out the entries of other namespaces.
 	namespaces *wire.NamespaceSet
 	// acceptsLocked also visits shards with an unfinished restore of a whole cluster.
@@ -80,6 +82,7 @@ func (c *Cluster) traversePrefix(ctx context.Context, t traversal, hashRange *wi
 	for lossCount := 1; ; lossCount++ {
 		opened, err := c.openSnapshot(ctx, &wire.OpenRangeRequest{
 			HashRange: hashRange, TargetBytes: t.targetBytes, RowsOnly: t.rowsOnly, Namespaces: t.namespaces, AcceptsKeyedRecords: true,
+			StateOnly: t.stateOnly,
 		})
 		if err != nil {
 			return fmt.Errorf("read from hash=%016x: %w", hashRange.First, err)
@@ -233,6 +236,9 @@ func (s *snapshot) readLiveRows(ctx context.Context, maxBytes uint32) ([]*wire.B
 
 // close ignores a failure, because the node also closes an idle snapshot.
 func (s *snapshot) close(ctx context.Context) {
+	if s.SnapshotId == 0 {
+		return
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
 	defer cancel()
 	_ = s.cluster.callNode(ctx, s.address, wire.Method_METHOD_READ_RANGE, &wire.ReadRangeRequest{SnapshotId: s.SnapshotId}, &wire.ReadRangeResponse{})

@@ -47,7 +47,8 @@ func (c *Cluster) surveyShards(
 		survey.clockOffset = max(survey.clockOffset, clockOffset)
 		return nil
 	}
-	err := c.traverseRanges(ctx, []*wire.HashRange{newFullRange()}, traversal{rowsOnly: true, acceptsLocked: true, visit: visit})
+	reads := traversal{rowsOnly: true, stateOnly: mustBeEmpty == nil, acceptsLocked: true, visit: visit}
+	err := c.traverseRanges(ctx, []*wire.HashRange{newFullRange()}, reads)
 	slices.SortFunc(survey.shards, func(a, b *wire.OpenRangeResponse) int { return cmp.Compare(a.HashRange.First, b.HashRange.First) })
 	return survey, err
 }

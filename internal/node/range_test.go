@@ -53,3 +53,30 @@ func TestOnlyAConfirmedLeaderOpensARange(t *testing.T) {
 		}
 	})
 }
+
+func TestStateIsReadableWhileBackupsHoldAllSnapshots(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := transport.NewPool(transport.ChannelOptions{Network: startTestCluster(t).Host("operator")})
+		defer pool.Close()
+		openRange := func(address string, isStateOnly bool) *wire.OpenRangeResponse {
+			opened := &wire.OpenRangeResponse{}
+			request := &wire.OpenRangeRequest{HashRange: &wire.HashRange{First: 1, Last: math.MaxUint64}, StateOnly: isStateOnly}
+			if err := pool.Get(address).Call(t.Context(), wire.Method_METHOD_OPEN_RANGE, request, opened); err != nil {
+				t.Fatal(err)
+			}
+			return opened
+		}
+		leaderIndex := -1
+		waitUntil(t, "the leader has no free snapshot", func() bool {
+			leaderIndex = slices.IndexFunc(seeds, func(address string) bool {
+				return openRange(address, false).Failure.GetCode() == wire.CodeOverloaded
+			})
+			return leaderIndex >= 0
+		})
+		for range 100 {
+			if opened := openRange(seeds[leaderIndex], true); opened.State == nil || opened.SnapshotId != 0 {
+				t.Fatalf("response=%v, expected a state and no snapshot", opened)
+			}
+		}
+	})
+}

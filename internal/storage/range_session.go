@@ -17,6 +17,8 @@ import (
 const (
 	// maxRangeSessions bounds the Pebble snapshots, and the cores, that backups and exports use on a node.
 	maxRangeSessions = 16
+	// maxStateReads is a separate limit, so that slow backups cannot delay a promotion.
+	maxStateReads = 64
 	// rangeIdleTimeout releases the snapshot of a client that has exited, because it keeps overwritten rows on disk.
 	rangeIdleTimeout    = time.Minute
 	rangeConfirmTimeout = 2 * time.Second
@@ -26,7 +28,7 @@ const (
 // rangeSessions holds the snapshots that backups and exports are reading. A snapshot stays readable
 // after its replica has lost the leadership, split or moved.
 type rangeSessions struct {
-	slots chan struct{}
+	slots, stateSlots chan struct{}
 	// yieldLimiter paces all sessions together while foreground traffic is congested.
 	yieldLimiter *rate.Limiter
 
@@ -48,6 +50,7 @@ type rangeRead struct {
 func newRangeSessions(snapshotBytesPerSecond int) *rangeSessions {
 	return &rangeSessions{
 		slots:        make(chan struct{}, maxRangeSessions),
+		stateSlots:   make(chan struct{}, maxStateReads),
 		yieldLimiter: snapshot.NewYieldLimiter(snapshotBytesPerSecond),
 		byID:         make(map[uint64]*rangeSession),
 	}
@@ -60,14 +63,18 @@ func (n *Node) handleOpenRange(_ *transport.Call, request *wire.OpenRangeRequest
 	if hashRange := request.HashRange; hashRange.GetFirst() == wire.MetadataHash || hashRange.First > hashRange.Last {
 		return &wire.OpenRangeResponse{Failure: wire.NewFailure(wire.CodeInvalidArgument, "hash_range=%v is empty or starts at 0", hashRange)}
 	}
+	slots := n.ranges.slots
+	if request.StateOnly {
+		slots = n.ranges.stateSlots
+	}
 	select {
-	case n.ranges.slots <- struct{}{}:
+	case slots <- struct{}{}:
 	default:
 		return &wire.OpenRangeResponse{Failure: wire.NewRefusal(wire.CodeOverloaded, overloadRetryAfter, "the node has reached its limit of backup snapshots")}
 	}
 	opened := make(chan *wire.OpenRangeResponse, 1)
 	started := n.scope.Spawn(func() {
-		defer func() { <-n.ranges.slots }()
+		defer func() { <-slots }()
 		n.runRangeSession(request, opened)
 	})
 	if !started {
@@ -97,11 +104,17 @@ func (n *Node) runRangeSession(request *wire.OpenRangeRequest, opened chan<- *wi
 		opened <- notLeader
 		return
 	}
+	response := &wire.OpenRangeResponse{HashRange: reader.HashRange(), State: source.State(), NowMs: current.GetTimeMs(n.peers.ReadClock())}
+	if request.StateOnly {
+		opened <- response
+		return
+	}
 	snapshotID, session := newRandomID(), &rangeSession{reads: make(chan rangeRead), closed: make(chan struct{})}
 	n.ranges.mutex.Lock()
 	n.ranges.byID[snapshotID] = session
 	n.ranges.mutex.Unlock()
-	opened <- &wire.OpenRangeResponse{SnapshotId: snapshotID, HashRange: reader.HashRange(), State: source.State(), NowMs: current.GetTimeMs(n.peers.ReadClock())}
+	response.SnapshotId = snapshotID
+	opened <- response
 	n.serveRangeReads(session, reader)
 	close(session.closed)
 	n.ranges.mutex.Lock()
