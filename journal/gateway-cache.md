@@ -84,7 +84,8 @@ The figures are medians and ranges of three alternating runs of 5 s. The vCPUs w
 | `service-declared`, 24 | 2,211 (2,046 to 2,283) | 2,521 (2,422 to 2,584) | 27.2 (27.1 to 28.7) | 23.5 (22.9 to 23.7) | 244 | 148 | 98% |
 
 **Without prefixes**, `chat` took 92 frames before and after the cache's first commits. Its CPU per call was 14.17 µs (14.07 to 14.17) before and 14.30 (14.28 to 14.45) after,
-and its actions a second 4,140 (4,081 to 4,165) and 4,033 (4,029 to 4,091). So it may cost 1 to 3%. The later build always ran second, and nobody has profiled the difference.
+and its actions a second 4,140 (4,081 to 4,165) and 4,033 (4,029 to 4,091). The later build always ran second. In a later profile of `chat` on 3 nodes and 2 gateways, the cache's functions had
+0.04 s of 25.6 s of the servers' samples, nearly all for the position in a confirmation. So its code explains at most 0.2%, and nothing was changed.
 
 **Disturbances** on that machine, with 6 nodes and about 3,000 actions a second, which is 70% of what saturates 3 nodes. No action failed in three runs.
 The figures are the action p99 of the worst half second, which is otherwise 26 to 56 ms.
@@ -163,6 +164,9 @@ A cell has both phases of one run.
 
 The first version always paused, and missed the target of 25 ms where no node needed relief. So a node now pauses only for 10 s after its requests have waited 1 ms. On a slow network that gives up
 the write's target for the few most popular keys, in favor of every action that reads them.
+
+Every response to a request repeats the values that its gateway lacked when it sent the request. By count that is a quarter of the bytes from storage at 700 writes a second, and decoding them was 4% of a gateway's profile.
+One frame of a request could fetch them for all, if a gateway could store a value after later batches. That was not built, because those machines are bound by packets.
 
 Writes that share a row's mark no longer count towards a burst, which would have left the first key uncached for 2 s whenever its writes doubled.
 
