@@ -40,6 +40,27 @@ would be near the limit, but a cluster has at most 16,384.
 
 Most of the remaining bytes are the configuration, which every response includes.
 
+## 120 storage processes
+
+Commits b4197b10 and c161a26b ran alternately on a quiet machine with 32 vCPUs. The second has these changes, and all others of that period. The scenario was `drill` with 120 storage nodes, 1,024 shards, 24 gateways,
+900 clients and 600 actions a second, for 15 s after 25 s of warm-up. It had 700 shared writes a second, its data in memory, and no TLS. No action failed, and no answer was wrong.
+
+| Each of three runs | Before | After |
+| --- | --- | --- |
+| Steal time of the whole run, s | 148, 3, 8 | 42, 37, 46 |
+| Cores of the busiest storage node; the mean is 0.13 | 1.22, 1.35, 1.38 | 0.45, 0.45, 0.47 |
+| Cores of all storage nodes | 15.6, 15.5, 15.7 | 15.7, 15.3, 15.5 |
+| Cores of all gateways | 4.5, 4.5, 4.6 | 4.1, 4.1, 4.1 |
+| A shared write's p99, ms | 33, 23, 19 | 22, 15, 16 |
+| Cache hits | 77, 79, 80% | 86, 87, 87% |
+| Data frames per action, less those of the shared writes without actions | 105, 107, 108 | 100, 99, 100 |
+| Probe frames per action | 19, 14, 15 | 9, 8, 9 |
+| Action p50, ms | 25, 17, 17 | 19, 17, 17 |
+| Action p99, ms | 47, 28, 28 | 45, 31, 30 |
+
+So a write's p99 is within its target of 25 ms, and the frames miss theirs of 90, with caches that are 25 to 40 s old. The shared writes alone cause 53,000 frames a second and about 5.5 cores in either build,
+because every batch still reaches every node. Actions are no faster on this machine, where the log's leader could use more than one core.
+
 ## Not changed
 
 - **Reports repeat the gateway list.** A digest, and a second round for each distinct list, would make the status linear. It is 40 MB at 3 times, which is slow but works.
