@@ -728,8 +728,10 @@ type Command struct {
 	Feeds *FeedSettings `protobuf:"bytes,400,opt,name=feeds,proto3" json:"feeds,omitempty"`
 	// Deletes the change records of the hours below this one. It needs entry version 5.
 	FirstKeptChangeHour uint32 `protobuf:"varint,401,opt,name=first_kept_change_hour,json=firstKeptChangeHour,proto3" json:"first_kept_change_hour,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Deletes the change records up to this version. It needs entry version 5.
+	LastExpiredChangeVersion uint64 `protobuf:"varint,450,opt,name=last_expired_change_version,json=lastExpiredChangeVersion,proto3" json:"last_expired_change_version,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -842,6 +844,13 @@ func (x *Command) GetFeeds() *FeedSettings {
 func (x *Command) GetFirstKeptChangeHour() uint32 {
 	if x != nil {
 		return x.FirstKeptChangeHour
+	}
+	return 0
+}
+
+func (x *Command) GetLastExpiredChangeVersion() uint64 {
+	if x != nil {
+		return x.LastExpiredChangeVersion
 	}
 	return 0
 }
@@ -2222,7 +2231,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12/\n" +
-	"\x05floor\x18\x04 \x01(\v2\x19.kvgate.v1.MinLogPositionR\x05floor\"\x9d\x04\n" +
+	"\x05floor\x18\x04 \x01(\v2\x19.kvgate.v1.MinLogPositionR\x05floor\"\xdd\x04\n" +
 	"\aCommand\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12.\n" +
 	"\brequests\x18\x03 \x03(\v2\x12.kvgate.v1.RequestR\brequests\x12)\n" +
@@ -2236,7 +2245,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x12dropped_namespaces\x18\xa0\x01 \x01(\v2\x17.kvgate.v1.NamespaceSetR\x11droppedNamespaces\x12/\n" +
 	"\x13unused_hash_headers\x18\xe8\x02 \x03(\fR\x11unusedHashHeaders\x12.\n" +
 	"\x05feeds\x18\x90\x03 \x01(\v2\x17.kvgate.v1.FeedSettingsR\x05feeds\x124\n" +
-	"\x16first_kept_change_hour\x18\x91\x03 \x01(\rR\x13firstKeptChangeHour\"\xad\x01\n" +
+	"\x16first_kept_change_hour\x18\x91\x03 \x01(\rR\x13firstKeptChangeHour\x12>\n" +
+	"\x1blast_expired_change_version\x18\xc2\x03 \x01(\x04R\x18lastExpiredChangeVersion\"\xad\x01\n" +
 	"\x13ConfigurationChange\x122\n" +
 	"\x15expected_config_index\x18\x02 \x01(\x04R\x13expectedConfigIndex\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x120\n" +

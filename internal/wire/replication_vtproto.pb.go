@@ -246,6 +246,7 @@ func (m *Command) CloneVT() *Command {
 	r.DroppedNamespaces = m.DroppedNamespaces.CloneVT()
 	r.Feeds = m.Feeds.CloneVT()
 	r.FirstKeptChangeHour = m.FirstKeptChangeHour
+	r.LastExpiredChangeVersion = m.LastExpiredChangeVersion
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -1030,6 +1031,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.FirstKeptChangeHour != that.FirstKeptChangeHour {
+		return false
+	}
+	if this.LastExpiredChangeVersion != that.LastExpiredChangeVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2287,6 +2291,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastExpiredChangeVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastExpiredChangeVersion))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.FirstKeptChangeHour != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstKeptChangeHour))
@@ -3923,6 +3934,9 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.FirstKeptChangeHour != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstKeptChangeHour))
+	}
+	if m.LastExpiredChangeVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastExpiredChangeVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6337,6 +6351,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstKeptChangeHour |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 450:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastExpiredChangeVersion", wireType)
+			}
+			m.LastExpiredChangeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastExpiredChangeVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11344,6 +11377,25 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstKeptChangeHour |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 450:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastExpiredChangeVersion", wireType)
+			}
+			m.LastExpiredChangeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastExpiredChangeVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
