@@ -59,6 +59,8 @@ type Batch struct {
 	change *changeRecorder
 	// firstKeptChangeHour is 0 unless the batch trims the change table.
 	firstKeptChangeHour uint32
+	// trimsChangesWithinHour is set if the batch expires some changes of an hour that it keeps.
+	trimsChangesWithinHour bool
 }
 
 // applyState is the part of a Batch that outlasts the commit of a part.
@@ -159,6 +161,7 @@ func (b *Batch) applyCommand(command *wire.Command, needResults bool) (results [
 	b.raiseLastVersion(command.MinLastVersion)
 	b.applyFeedSettings(command.Feeds)
 	b.trimChanges(command.FirstKeptChangeHour)
+	b.trimChangesThrough(command.LastExpiredChangeVersion)
 	b.dropNamespaces(command.DroppedNamespaces)
 	if command.MigrateRecords && b.progress.OperationCount == 0 {
 		if err := b.migrateRecords(); err != nil {

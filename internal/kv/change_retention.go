@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"errors"
+	"math/bits"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -94,10 +96,68 @@ func (b *Batch) trimChanges(firstKeptHour uint32) {
 	}
 }
 
+// trimChangesThrough is trimChanges for the changes up to version, which may be inside an hour.
+func (b *Batch) trimChangesThrough(version uint64) {
+	if version <= b.state.Feeds.GetExpiredVersion() {
+		return
+	}
+	for _, hour := range ListChangeHours(b.state) {
+		if hour.LastVersion <= version {
+			b.trimChanges(hour.Hour + 1)
+		}
+	}
+	hours := ListChangeHours(b.state)
+	if len(hours) == 0 || version <= b.state.Feeds.ExpiredVersion {
+		return
+	}
+	// The remaining size is an estimate, which assumes that the versions are spread evenly over the bytes.
+	feeds, oldest := b.editFeeds(), hours[0]
+	high, low := bits.Mul64(oldest.SizeBytes, oldest.LastVersion-version)
+	sizeBytes, _ := bits.Div64(high, low, oldest.LastVersion-min(GetOldestChangeCursorVersion(feeds), version))
+	if len(hours) == 1 {
+		b.state.ChangeHourBytes = sizeBytes
+	} else {
+		feeds.Hours = slices.Clone(feeds.Hours)
+		feeds.Hours[0] = &wire.ChangeHour{Hour: oldest.Hour, LastVersion: oldest.LastVersion, SizeBytes: sizeBytes}
+	}
+	feeds.ExpiredVersion = version
+	b.trimsChangesWithinHour = true
+}
+
+// GetOldestChangeCursorVersion returns a version below every change that a consumer can read.
+func GetOldestChangeCursorVersion(feeds *wire.ShardFeeds) uint64 {
+	var startVersion uint64
+	for index, feed := range feeds.GetFeeds() {
+		if index == 0 || feed.StartVersion < startVersion {
+			startVersion = feed.StartVersion
+		}
+	}
+	return max(startVersion, feeds.GetExpiredVersion(), feeds.GetHistoryStartVersion())
+}
+
+// writeTrimWithinHour writes a range tombstone for each bucket and feed, because finding those with a record would read the disk.
+// The records of a feed that has been disabled stay until their hour ends.
+func (b *Batch) writeTrimWithinHour(batch *pebble.Batch) (err error) {
+	feeds, hashRange := b.state.Feeds, b.state.Shard.HashRange
+	if !b.trimsChangesWithinHour || len(feeds.Hours) == 0 {
+		return nil
+	}
+	var lower, upper []byte
+	for bucket := hashRange.First / wire.BucketSize; bucket <= hashRange.Last/wire.BucketSize; bucket++ {
+		position := getBucketPosition(bucket*wire.BucketSize, hashRange)
+		for _, feed := range feeds.Feeds {
+			lower = appendChangeKey(lower[:0], feeds.Hours[0].Hour, position, feed.NamespaceId, 0)
+			upper = appendChangeKey(upper[:0], feeds.Hours[0].Hour, position, feed.NamespaceId, feeds.ExpiredVersion+1)
+			err = errors.Join(err, batch.DeleteRange(lower, upper, nil))
+		}
+	}
+	return err
+}
+
 // writeChangeTrim must precede the batch's own records, which can be in the last of the trimmed hours.
 func (b *Batch) writeChangeTrim(batch *pebble.Batch) error {
-	if b.firstKeptChangeHour == 0 {
-		return nil
+	if err := b.writeTrimWithinHour(batch); err != nil || b.firstKeptChangeHour == 0 {
+		return err
 	}
 	return b.deleteHours(batch, func(current segment) bool {
 		return current.table == tableChanges && current.hour < b.firstKeptChangeHour

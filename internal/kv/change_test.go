@@ -144,6 +144,34 @@ func TestCursorExpiresOnlyOnceAChangeAfterItIsDeleted(t *testing.T) {
 	}
 }
 
+func TestTrimWithinAnHourKeepsLaterChanges(t *testing.T) {
+	const partitionCount = 50
+	for _, earlierHourCount := range []int{0, 1} {
+		f := newFeedFixture(t)
+		putAll := func(value string) []*wire.ChangePosition {
+			f.apply(generateOperations(partitionCount, func(index int) *wire.Operation { return newPut(formatSortKey(index), "a", value) })...)
+			return f.getChangePositions()
+		}
+		if earlierHourCount > 0 {
+			putAll("earlier")
+			f.advanceTime(time.Hour)
+		}
+		first, second := putAll("old"), putAll("old")
+		putAll("new")
+		previousBytes := f.shard.State().ChangeHourBytes
+		_, err := f.commitCommand(&wire.Command{EntryVersion: wire.MaxEntryVersion, LastExpiredChangeVersion: second[0].Version})
+		requireNoError(t, err)
+		requireCode(t, f.readChangePage(first, "", math.MaxInt32), wire.CodeCursorExpired)
+		stored, _ := f.listStoredChanges()
+		if readCount := len(f.readAllChanges(second)); readCount != partitionCount || len(stored) != partitionCount {
+			t.Errorf("read_count=%d and stored_count=%d, expected %d", readCount, len(stored), partitionCount)
+		}
+		if sizeBytes := f.shard.State().ChangeHourBytes; sizeBytes != previousBytes/3 {
+			t.Errorf("change_hour_bytes=%d, expected a third of %d", sizeBytes, previousBytes)
+		}
+	}
+}
+
 func TestCursorIsInvalidAfterVersionsAreSkipped(t *testing.T) {
 	f := newFeedFixture(t)
 	start := f.getChangePositions()

@@ -40,8 +40,8 @@ func (x *Command) CheckDecodable() error {
 	if len(x.UnusedHashHeaders) > 0 && !RuleUnusedHeaders.IsActive(x.EntryVersion) {
 		return fmt.Errorf("command of entry_version=%d has unused_hash_headers", x.EntryVersion)
 	}
-	if (x.Feeds != nil || x.FirstKeptChangeHour != 0) && !RuleChangeFeed.IsActive(x.EntryVersion) {
-		return fmt.Errorf("command of entry_version=%d has feeds or first_kept_change_hour", x.EntryVersion)
+	if x.IsFeedCommand() && !RuleChangeFeed.IsActive(x.EntryVersion) {
+		return fmt.Errorf("command of entry_version=%d has feeds, first_kept_change_hour or last_expired_change_version", x.EntryVersion)
 	}
 	if err := CheckEntryVersion(x.EntryVersion, MaxEntryVersion); err != nil || !RuleValidatedCommands.IsActive(x.EntryVersion) {
 		return err
@@ -115,4 +115,9 @@ func checkRestoreStep(encoded []byte) error {
 		return fmt.Errorf("standby step has no action, or unknown fields=%.32x", nested.unknownFields)
 	}
 	return nil
+}
+
+// IsFeedCommand reports whether the command starts or ends change feeds, or deletes changes.
+func (x *Command) IsFeedCommand() bool {
+	return x.Feeds != nil || x.FirstKeptChangeHour != 0 || x.LastExpiredChangeVersion != 0
 }

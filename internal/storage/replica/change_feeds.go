@@ -5,28 +5,18 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/health"
-	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/peer"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-const (
-	// maxChangeTableBytes is the size of a shard's changes above which it deletes its oldest hour.
-	maxChangeTableBytes = 8 << 30
-	// minTrimmedBytes is the size below which changes are not worth their consumers' new export.
-	minTrimmedBytes = 64 << 10
-	// changeGracePeriod is how long a finished hour stays in any case, unless the disks are full.
-	changeGracePeriod = 10 * time.Minute
-	// trimInterval lets compactions free the space of one hour before the next one goes, and consumers finish on a full disk.
-	trimInterval = 15 * time.Second
-	hourMs       = uint64(time.Hour / time.Millisecond)
-)
+// trimInterval lets compactions free the space of one hour before the next one goes, and consumers finish on a full disk.
+const trimInterval = 15 * time.Second
 
 // proposeFeedCommand copies the feeds of the cluster's configuration into the shard, or deletes old changes to free space. It
 // reports whether it has proposed either.
 func (r *Replica) proposeFeedCommand(current *Leadership) bool {
 	state, settings := r.GetState(), r.host.ClusterState().GetConfig().GetFeeds()
-	isFeedCommand := func(own *proposal) bool { return own.command.Feeds != nil || own.command.FirstKeptChangeHour != 0 }
+	isFeedCommand := func(own *proposal) bool { return own.command.IsFeedCommand() }
 	if settings == nil && state.Feeds == nil || r.ShardID == wire.MetadataShardID || !wire.RuleChangeFeed.IsActive(state.EntryVersion) ||
 		slices.ContainsFunc(r.proposals.inFlight, isFeedCommand) {
 		return false
@@ -36,17 +26,22 @@ func (r *Replica) proposeFeedCommand(current *Leadership) bool {
 		return true
 	}
 	pressure := r.getSpacePressure(current)
-	switch hour := selectFirstKeptHour(kv.ListChangeHours(state), state.TimeMs, pressure); {
-	case hour == 0 && pressure < health.SpaceLow:
+	r.leading.changeSamples.addSample(r.now, state.LastChangeVersion)
+	trim := selectTrim(state, r.leading.changeSamples, r.now, pressure)
+	// Puts are refused meanwhile, and such a trim leaves every consumer that keeps up its changes.
+	isUrgent := pressure >= health.SpaceFull && trim.GetLastExpiredChangeVersion() != 0
+	switch {
+	case trim == nil && pressure < health.SpaceLow:
 		r.leading.trimAt = 0
-	case hour == 0:
+	case trim == nil:
 		// A disk that alternates between low and full must not restart the interval.
-	case r.leading.trimAt == 0:
+	case r.leading.trimAt == 0 && !isUrgent:
 		r.leading.trimAt = r.now + trimInterval
-	case r.now >= r.leading.trimAt:
+	case r.now >= r.leading.trimAt || isUrgent:
 		r.leading.trimAt = 0
-		r.logger.Warn("deleting changes early to free disk space", "first_kept_hour", time.UnixMilli(int64(uint64(hour)*hourMs)).UTC())
-		r.propose(current, &proposal{command: &wire.Command{FirstKeptChangeHour: hour}})
+		r.logger.Warn("deleting changes early to free disk space", "first_kept_hour", trim.FirstKeptChangeHour,
+			"last_expired_version", trim.LastExpiredChangeVersion)
+		r.propose(current, &proposal{command: trim})
 		return true
 	}
 	return false
@@ -68,21 +63,4 @@ func (r *Replica) getSpacePressure(current *Leadership) health.SpaceLevel {
 		return health.SpaceLow
 	}
 	return health.SpaceAmple
-}
-
-// selectFirstKeptHour returns the hour after the oldest of hours if that must go, and otherwise 0.
-func selectFirstKeptHour(hours []*wire.ChangeHour, timeMs uint64, pressure health.SpaceLevel) uint32 {
-	var sizeBytes uint64
-	for _, hour := range hours {
-		sizeBytes += hour.SizeBytes
-	}
-	if sizeBytes < minTrimmedBytes {
-		return 0
-	}
-	nextHour := hours[0].Hour + 1
-	isFinished := uint64(nextHour)*hourMs+uint64(changeGracePeriod.Milliseconds()) <= timeMs
-	if pressure >= health.SpaceFull || isFinished && (pressure >= health.SpaceLow || sizeBytes > maxChangeTableBytes) {
-		return nextHour
-	}
-	return 0
 }

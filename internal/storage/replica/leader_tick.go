@@ -26,7 +26,8 @@ type leaderState struct {
 	isReplacing       bool
 	nextReplacementAt time.Duration
 	// trimAt is when the leader deletes its oldest changes if it is still short of space, or 0.
-	trimAt time.Duration
+	trimAt        time.Duration
+	changeSamples changeSamples
 }
 
 func newLeaderState(now time.Duration) leaderState {

@@ -260,6 +260,38 @@ func TestFullDisksDeleteChangesAndAcceptPutsAgain(t *testing.T) {
 	}, useSmallDisk)
 }
 
+func TestFullDisksKeepRecentChangesAndRefusePutsBriefly(t *testing.T) {
+	const putInterval, valueBytes = 200 * time.Millisecond, 8 << 10
+	runScenario(t, sim.Options{OmitsSyncedCopies: true}, func(t *testing.T, s *scenario) {
+		s.SetFeed(true)
+		start, key := s.getChangeCursor(""), s.getUnusedKey()
+		putFor := func(duration time.Duration) {
+			for range duration / putInterval {
+				s.requireNoError(s.putValue(key, valueBytes))
+				time.Sleep(putInterval)
+			}
+		}
+		putFor(time.Minute)
+		recent := s.getChangeCursor("")
+		putFor(20 * time.Second)
+		for _, name := range s.StorageNames() {
+			s.DiskFaults(name).SetFreeBytes(smallReserveBytes - 64<<10)
+		}
+		time.Sleep(time.Second)
+		s.WaitUntil(5*time.Second, func() error {
+			if s.CountLogs("deleting changes early") == 0 {
+				return errors.New("the changes remain")
+			}
+			return s.putValue(key, valueBytes)
+		})
+		s.requireCursorError(start, client.ErrCursorExpired)
+		if page, err := s.kv.ReadChanges(t.Context(), recent); err != nil || len(page.Changes) == 0 {
+			t.Errorf("error=%v for a cursor from 20 s before the disks were full, expected changes", err)
+		}
+		s.CompareChecksums()
+	}, useSmallDisk)
+}
+
 func TestViewersBeyondTheLimitGetChangesAndDelayNoRead(t *testing.T) {
 	const viewerCount, waiterLimit = 7000, 8192 * 4 / 5
 	if testing.Short() {
