@@ -62,6 +62,7 @@ type proposalState struct {
 	change *pendingChange
 	// entryVersion is the highest one that this leadership has proposed.
 	entryVersion uint32
+	overlaps     overlapBudget
 }
 
 // proposal is one command of this leader.
@@ -132,6 +133,9 @@ func (r *Replica) proposeQueued() {
 // proposeWhole proposes the writes that need no fragments.
 func (r *Replica) proposeWhole(current *Leadership) {
 	for len(r.proposals.queued) > 0 && len(r.proposals.inFlight) < maxInFlightProposals && r.canPropose() {
+		if len(r.proposals.inFlight) > 0 && !r.proposals.overlaps.admitProposal(r.now, r.proposals.queued) {
+			return
+		}
 		if next := r.dequeueProposal(current, &r.proposals.queued); len(next.writes) > 0 {
 			r.propose(current, next)
 		}
