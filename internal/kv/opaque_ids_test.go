@@ -28,7 +28,7 @@ func (f *fixture) prefetchWrites(operations ...*wire.Operation) opaqueIDOptions 
 	prefetch, request := f.shard.NewPrefetch(), f.newCommand(operations...).Requests[0]
 	defer prefetch.Release()
 	prefetch.AddOpaqueIDs(request)
-	prefetch.AddRows(request)
+	prefetch.AddRows(request, true)
 	index, err := prefetch.Run()
 	requireNoError(f.t, err)
 	return opaqueIDOptions{unrecordedIndex: index}

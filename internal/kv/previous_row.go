@@ -17,13 +17,13 @@ func readsValue(operation *wire.Operation) bool {
 func (b *Batch) getPreviousRow(key []byte, operation *wire.Operation) (previous layout.Row, valueBytes int, err error) {
 	if _, isPending := b.view.pendingRows.getRow(key); !isPending {
 		sh := b.shard
-		cached, status := sh.cache.GetRowMetadata(key)
 		// A load from the disk is left to a Prefetch.
-		if status == cache.MetadataWorthLoading && !sh.store.engine.ExceedsCache() {
+		cached, status := sh.cache.GetRowMetadata(key, !sh.store.engine.ExceedsCache())
+		if status == cache.MetadataWorthLoading {
 			if err := b.view.loadRowMetadata(sh, key, sh.cache.GetEpoch(layout.GetPartitionHash(key))); err != nil {
 				return previous, 0, err
 			}
-			cached, status = sh.cache.GetRowMetadata(key)
+			cached, status = sh.cache.GetRowMetadata(key, false)
 		}
 		if status == cache.MetadataFound && (!cached.IsValueOmitted || !readsValue(operation)) {
 			return b.view.auxiliary.resolveRowAt(key, cached.Row), cached.ValueBytes, nil

@@ -13,7 +13,7 @@ import (
 
 func (f *fixture) getRowMetadata(partitionKey, sortKey string) (cache.RowMetadata, bool) {
 	target := partition{hash: wire.HashKey([]byte(partitionKey)), namespaceID: testNamespaceID, key: []byte(partitionKey)}
-	metadata, status := f.shard.cache.GetRowMetadata(target.encodeRowKey([]byte(sortKey)))
+	metadata, status := f.shard.cache.GetRowMetadata(target.encodeRowKey([]byte(sortKey)), false)
 	return metadata, status == cache.MetadataFound
 }
 
@@ -24,7 +24,7 @@ func newPutIfPresent(partitionKey, sortKey, value string) *wire.Operation {
 func (f *fixture) prefetchRows(operation *wire.Operation) {
 	prefetch := f.shard.NewPrefetch()
 	defer prefetch.Release()
-	prefetch.AddRows(&wire.Request{NamespaceId: testNamespaceID, Operations: []*wire.Operation{operation}})
+	prefetch.AddRows(&wire.Request{NamespaceId: testNamespaceID, Operations: []*wire.Operation{operation}}, false)
 	_, err := prefetch.Run()
 	requireNoError(f.t, err)
 }
@@ -42,6 +42,8 @@ func TestWritesLoadMetadataAndReadsReplaceIt(t *testing.T) {
 			}
 			if write := newPutIfPresent("user", formatSortKey(index), value); isPrefetched {
 				f.prefetchRows(write)
+				// The apply's own lookup must leave the load to the next prefetch.
+				f.getRowMetadata("user", "")
 			} else {
 				f.apply(write)
 			}
@@ -59,6 +61,17 @@ func TestWritesLoadMetadataAndReadsReplaceIt(t *testing.T) {
 		if metadata, _ := f.getRowMetadata("user", lastKey); string(metadata.Row.Value) != value {
 			t.Errorf("is_prefetched=%v: metadata=%+v after the gets, expected the value", isPrefetched, metadata)
 		}
+	}
+}
+
+func TestFollowerPrefetchesNoRead(t *testing.T) {
+	request := &wire.Request{NamespaceId: testNamespaceID, Operations: []*wire.Operation{newOperation(wire.OpGet, "user", "key")}}
+	for _, needResults := range []bool{false, true} {
+		prefetch := newFixture(t).shard.NewPrefetch()
+		if prefetch.AddRows(request, needResults); prefetch.IsEmpty() == needResults {
+			t.Errorf("is_empty=%v with need_results=%v", prefetch.IsEmpty(), needResults)
+		}
+		prefetch.Release()
 	}
 }
 

@@ -83,10 +83,14 @@ func hasOpaqueID(operation *wire.Operation) bool {
 	return len(operation.RequestId) > 0 && operation.IsWrite() && wire.ParseRequestID(operation.RequestId).Kind == wire.RequestIDOpaque
 }
 
-// AddRows makes Run read the rows that the writes of request depend on, unless they are cached. It never waits for the disk.
-func (p *Prefetch) AddRows(request *wire.Request) {
+// AddRows makes Run read the rows that request depends on, unless they are cached. needResults is that of Batch.Apply, which
+// otherwise skips the reads. It never waits for the disk.
+func (p *Prefetch) AddRows(request *wire.Request, needResults bool) {
 	source := namespace{request.NamespaceId, request.ShardKey}
 	for _, operation := range request.Operations {
+		if !needResults && !operation.IsWrite() {
+			continue
+		}
 		if readsRow(operation) || operation.Type == wire.OpAtomicBatch || operation.Type == wire.OpDeleteRange || operation.IsRedis() {
 			p.addOperation(source.locatePartition(operation.PartitionKey), operation)
 		}
@@ -125,7 +129,7 @@ func (p *Prefetch) addOperation(target partition, operation *wire.Operation) {
 
 // addPreviousRow prepares Batch.getPreviousRow.
 func (p *Prefetch) addPreviousRow(key []byte, operation *wire.Operation) {
-	switch cached, status := p.shard.cache.GetRowMetadata(key); {
+	switch cached, status := p.shard.cache.GetRowMetadata(key, true); {
 	case status == cache.MetadataWorthLoading:
 		p.rows = append(p.rows, prefetchedRow{bytes.Clone(key), p.shard.cache.GetEpoch(layout.GetPartitionHash(key)), true})
 	case status == cache.MetadataMissing || cached.IsValueOmitted && readsValue(operation):

@@ -55,8 +55,8 @@ const (
 	MetadataFound
 )
 
-// GetRowMetadata looks up a row among the cached ranges only.
-func (c *Shard) GetRowMetadata(rowKey []byte) (metadata RowMetadata, status MetadataStatus) {
+// GetRowMetadata looks up a row among the cached ranges only. One caller with mayLoad gets MetadataWorthLoading per series of seeks.
+func (c *Shard) GetRowMetadata(rowKey []byte, mayLoad bool) (metadata RowMetadata, status MetadataStatus) {
 	stripe := c.getStripe(rowKey)
 	stripe.mutex.Lock()
 	defer stripe.mutex.Unlock()
@@ -66,7 +66,7 @@ func (c *Shard) GetRowMetadata(rowKey []byte) (metadata RowMetadata, status Meta
 	prefix, sortKey := layout.SplitRowKey(rowKey)
 	partition := stripe.findPartitionLocked(prefix)
 	if partition == nil {
-		if counter, tag := c.getSeekCounterLocked(rowKey); *counter == (seekCounter{tag, seeksBeforeMetadataLoad}) {
+		if counter, tag := c.getSeekCounterLocked(rowKey); mayLoad && *counter == (seekCounter{tag, seeksBeforeMetadataLoad}) {
 			counter.count = 0
 			return metadata, MetadataWorthLoading
 		}

@@ -57,9 +57,9 @@ func isLeadingFragment(entry *raftpb.Entry) bool {
 	return isFragment(entry) && entry.Data[1]&fragmentFlagLast == 0
 }
 
-// assembleCommand returns the command that takes effect at the normal entry, or nil if none does. own
-// is nil unless this leader proposed that command, which saves decoding it.
-func assembleCommand(batch *kv.Batch, entry *raftpb.Entry, own *proposal) (*wire.Command, error) {
+// assembleCommand returns the command that takes effect at the normal entry, or nil if none does. known
+// is nil or that command, which saves decoding it.
+func assembleCommand(batch *kv.Batch, entry *raftpb.Entry, known *wire.Command) (*wire.Command, error) {
 	encoded := entry.Data
 	switch {
 	case len(encoded) == 0:
@@ -73,10 +73,10 @@ func assembleCommand(batch *kv.Batch, entry *raftpb.Entry, own *proposal) (*wire
 		}
 		encoded = nil
 		appendPayload := func(part []byte) {
-			if own == nil && encoded == nil {
+			if known == nil && encoded == nil {
 				encoded = make([]byte, 0, int(index)*len(part)+len(payload))
 			}
-			if own == nil {
+			if known == nil {
 				encoded = append(encoded, part...)
 			}
 		}
@@ -86,8 +86,8 @@ func assembleCommand(batch *kv.Batch, entry *raftpb.Entry, own *proposal) (*wire
 		}
 		appendPayload(payload)
 	}
-	if own != nil {
-		return own.command, nil
+	if known != nil {
+		return known, nil
 	}
 	return decodeCommand(encoded)
 }

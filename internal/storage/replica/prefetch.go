@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kiwave/kvgate/internal/kv"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // A replica applies its entries on one goroutine, so other goroutines first read what those need from the disk
@@ -36,7 +37,7 @@ func (r *Replica) SubmitWrite(write *Write) {
 	}
 	prefetch := shard.NewPrefetch()
 	if prefetch.AddOpaqueIDs(write.Request); r.config.Store.ExceedsCache() {
-		prefetch.AddRows(write.Request)
+		prefetch.AddRows(write.Request, true)
 	}
 	if !prefetch.IsEmpty() {
 		write.prefetchedShard = shard
@@ -78,29 +79,57 @@ func (r *Replica) queueBackgroundPass() {
 	r.deferred.fetchedCount = len(entries)
 	r.isPrefetching.Store(true)
 	r.config.Scope.Spawn(func() {
-		if err := prefetchEntries(shard, entries); err != nil {
+		decoded := &decodedEntries{entries, make([]*wire.Command, len(entries))}
+		if err := prefetchEntries(shard, decoded); err != nil {
 			r.config.Scope.Fail(err)
 			return
 		}
+		r.prefetched.Store(decoded)
 		r.isPrefetching.Store(false)
 		queue.Add(r.runBackgroundPass)
 	})
 }
 
-// prefetchEntries reads on one goroutine, and on more once that takes long.
-func prefetchEntries(shard *kv.Shard, entries []*raftpb.Entry) error {
+// decodedEntries saves a follower from decoding its prefetched entries again.
+type decodedEntries struct {
+	entries []*raftpb.Entry
+	// commands is parallel to entries. An element is nil unless its entry is a whole, valid command.
+	commands []*wire.Command
+}
+
+// findCommand returns the command of entry, or nil. d may be nil.
+func (d *decodedEntries) findCommand(entry *raftpb.Entry) *wire.Command {
+	if d == nil {
+		return nil
+	}
+	if index := entry.GetIndex() - d.entries[0].GetIndex(); index < uint64(len(d.entries)) && d.entries[index] == entry {
+		return d.commands[index]
+	}
+	return nil
+}
+
+// releasePrefetched frees the decoded entries once all are applied.
+func (r *Replica) releasePrefetched() {
+	if d := r.prefetched.Load(); d != nil && d.entries[len(d.entries)-1].GetIndex() <= r.GetState().AppliedIndex {
+		r.prefetched.CompareAndSwap(d, nil)
+	}
+}
+
+// prefetchEntries fills decoded.commands. It reads on one goroutine, and on more once that takes long.
+func prefetchEntries(shard *kv.Shard, decoded *decodedEntries) error {
 	var group errgroup.Group
 	group.SetLimit(prefetchWorkerCount)
 	startedAt := time.Now()
-	for _, entry := range entries {
+	for index, entry := range decoded.entries {
 		if entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0 || isFragment(entry) {
 			continue
 		}
 		// Applying the entry reports an error.
 		command, _ := decodeCommand(entry.Data)
+		decoded.commands[index] = command
 		prefetch := shard.NewPrefetch()
 		for _, request := range command.GetRequests() {
-			prefetch.AddRows(request)
+			prefetch.AddRows(request, false)
 		}
 		run := func() error {
 			defer prefetch.Release()
