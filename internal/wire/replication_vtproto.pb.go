@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 	unsafe "unsafe"
 )
 
@@ -346,6 +347,9 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.TypicalJitterUs = m.TypicalJitterUs
 	r.SyncTimeMs = m.SyncTimeMs
 	r.AcceptsCommitNotices = m.AcceptsCommitNotices
+	r.QueueDelayUs = m.QueueDelayUs
+	r.Throughput = m.Throughput
+	r.ReleasedFraction = m.ReleasedFraction
 	if rhs := m.MovedNodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -1222,6 +1226,15 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 				return false
 			}
 		}
+	}
+	if this.QueueDelayUs != that.QueueDelayUs {
+		return false
+	}
+	if this.Throughput != that.Throughput {
+		return false
+	}
+	if this.ReleasedFraction != that.ReleasedFraction {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2545,6 +2558,28 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReleasedFraction != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ReleasedFraction))))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xa5
+	}
+	if m.Throughput != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Throughput))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.QueueDelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayUs))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.CommitNotices) > 0 {
 		for iNdEx := len(m.CommitNotices) - 1; iNdEx >= 0; iNdEx-- {
@@ -4089,6 +4124,15 @@ func (m *Heartbeat) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.QueueDelayUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueDelayUs))
+	}
+	if m.Throughput != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Throughput))
+	}
+	if m.ReleasedFraction != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7304,6 +7348,55 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 530:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayUs", wireType)
+			}
+			m.QueueDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDelayUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 531:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Throughput", wireType)
+			}
+			m.Throughput = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Throughput |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 532:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFraction", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ReleasedFraction = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12338,6 +12431,55 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 530:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayUs", wireType)
+			}
+			m.QueueDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDelayUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 531:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Throughput", wireType)
+			}
+			m.Throughput = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Throughput |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 532:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFraction", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ReleasedFraction = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
