@@ -251,7 +251,7 @@ func (b *Batch) Commit() error {
 	if err == nil {
 		b.memory.cacheUpdate.Finish(&sh.applyBuffers)
 		sh.state.Store(state)
-		sh.changes.wakeWaiters(b.memory.changedHashes)
+		sh.changes.wakeWaiters(b.memory.addedChanges)
 		b.memory.release()
 		sh.expiry.publishRequests()
 	}

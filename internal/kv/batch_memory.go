@@ -14,14 +14,14 @@ const maxPooledBatchBytes = 1 << 20
 // batchMemory is what a Batch needs only until its commit. No result may refer to it.
 type batchMemory struct {
 	// encoded holds row keys, record keys and records. Growing it leaves earlier slices valid.
-	encoded       []byte
-	records       recordSet
-	cacheUpdate   cache.Update
-	auxiliary     auxiliaryReader
-	watchKey      []byte
-	change        changeRecorder
-	changedHashes []changedHash
-	rowHeader     [layout.MaxStoredHeaderBytes]byte
+	encoded      []byte
+	records      recordSet
+	cacheUpdate  cache.Update
+	auxiliary    auxiliaryReader
+	watchKey     []byte
+	change       changeRecorder
+	addedChanges []addedChange
+	rowHeader    [layout.MaxStoredHeaderBytes]byte
 }
 
 var batchMemoryPool = sync.Pool{New: func() any { return &batchMemory{records: recordSet{sorted: newTree[[]byte]()}} }}
@@ -31,7 +31,7 @@ func (m *batchMemory) release() {
 		m.records.reset()
 		m.auxiliary.releaseReferences()
 		m.encoded = m.encoded[:0]
-		m.changedHashes = m.changedHashes[:0]
+		m.addedChanges = slices.Delete(m.addedChanges, 0, len(m.addedChanges))
 		batchMemoryPool.Put(m)
 	}
 }

@@ -99,14 +99,12 @@ func (r *PendingRead) cacheBufferedRows() (hasFound bool) {
 	return hasFound
 }
 
-// drainBuffers must precede the read's iterator.
+// drainBuffers must precede the read's iterator. A read of changes has its own.
 func (r *PendingRead) drainBuffers() (err error) {
 	for index := 0; index < len(r.steps) && err == nil; index++ {
 		if call := r.steps[index].call; call.Operation.Type == wire.OpLookup || call.Operation.Type == wire.OpListKeys {
 			err = call.Shard.buffer.Drain()
-		} else if call.Operation.Type == wire.OpReadChanges {
-			err = r.steps[index].drainChanges()
-		} else {
+		} else if call.Operation.Type != wire.OpReadChanges {
 			err = call.Shard.buffer.DrainGroup(call.Hash)
 		}
 	}

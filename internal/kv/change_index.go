@@ -10,8 +10,10 @@ import (
 // changeSlotCount makes a changeVersions 8 KiB, besides its buckets.
 const changeSlotCount = 1024
 
-type changedHash struct {
+// An addedChange is a record of the change table, in the memory of its batch.
+type addedChange struct {
 	hash, version uint64
+	key, value    []byte
 }
 
 // A changeIndex is what a replica knows in memory about its recent changes. It saves the reads of idle buckets and
@@ -59,13 +61,15 @@ func (b *Batch) prepareChangeIndex() {
 	// writeRecordExpiry deletes these hours.
 	b.expireChanges(getHour(b.state.RequestWatermarkMs))
 	b.shard.changes.expiredVersion.Store(b.state.Feeds.ExpiredVersion)
-	if len(b.memory.changedHashes) > 0 {
-		b.shard.changes.addChanges(b.memory.changedHashes, b.shard.State().Shard.HashRange)
+	if len(b.memory.addedChanges) > 0 {
+		previous := b.shard.State()
+		b.shard.changes.addChanges(b.memory.addedChanges, previous.Shard.HashRange)
+		b.shard.store.changeTails.addChanges(b.shard.changeTail, b.memory.addedChanges, previous.LastChangeVersion)
 	}
 }
 
 // addChanges must precede the publication of their state. hashRange is that of the previous state.
-func (x *changeIndex) addChanges(changes []changedHash, hashRange *wire.HashRange) {
+func (x *changeIndex) addChanges(changes []addedChange, hashRange *wire.HashRange) {
 	versions := x.versions.Load()
 	if versions == nil {
 		firstBucket := hashRange.First / wire.BucketSize
@@ -79,7 +83,7 @@ func (x *changeIndex) addChanges(changes []changedHash, hashRange *wire.HashRang
 }
 
 // wakeWaiters must follow the publication of the changes' state. The apply goroutine runs no waiter's callback.
-func (x *changeIndex) wakeWaiters(changes []changedHash) {
+func (x *changeIndex) wakeWaiters(changes []addedChange) {
 	if len(changes) == 0 {
 		return
 	}

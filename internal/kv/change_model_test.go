@@ -163,6 +163,10 @@ func TestChangesDependOnlyOnLog(t *testing.T) {
 				positions := pair.reference.getChangePositions()
 				positions[0].Version = max(pair.reference.shard.State().Feeds.ExpiredVersion, 1)
 				actual, expected := pair.subject.readAllChanges(positions), pair.reference.readAllChanges(positions)
+				// The order of two partitions' changes depends on whether the replica reads them from its tail.
+				byPartition := func(left, right *wire.Change) int { return bytes.Compare(left.PartitionKey, right.PartitionKey) }
+				slices.SortStableFunc(actual, byPartition)
+				slices.SortStableFunc(expected, byPartition)
 				if !slices.EqualFunc(actual, expected, (*wire.Change).EqualVT) {
 					t.Fatalf("round=%d: change_count=%d, expected the same %d changes", round, len(actual), len(expected))
 				}

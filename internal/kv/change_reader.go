@@ -2,10 +2,10 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -59,23 +59,6 @@ func decodeChangeQuery(call *ReadCall) *wire.ChangeQuery {
 	return query
 }
 
-// drainChanges makes Pebble show the changes of the step's state that its query can select.
-func (step *readStep) drainChanges() error {
-	shard, query := step.call.Shard, decodeChangeQuery(step.call)
-	hasChanges := func(position *wire.ChangePosition) bool {
-		return position.Version != 0 && position.Version < step.state.LastChangeVersion
-	}
-	switch {
-	case !slices.ContainsFunc(query.GetPositions(), hasChanges) || checkOwnership(step.state, step.call.Hash) != nil:
-		return nil
-	case !query.IsPartition:
-		return shard.buffer.Drain()
-	case shard.changes.mayHaveChange(step.call.Hash, step.call.Hash, query.Positions[0].Version):
-		return shard.buffer.DrainGroup(getBucketPosition(step.call.Hash, step.state.Shard.HashRange))
-	}
-	return nil
-}
-
 // executeChangeRead reads the part of the query that the shard owns, and returns the positions of the rest unchanged.
 func (v *view) executeChangeRead(namespaceID uint32, step readStep, budget *responseBudget) error {
 	call, state := step.call, step.state
@@ -105,6 +88,9 @@ func (v *view) executeChangeRead(namespaceID uint32, step readStep, budget *resp
 	reader := changeReader{shard: call.Shard, state: state, namespaceID: namespaceID, marks: view{db: v.db}, remainingBytes: limitBytes}
 	if reader.isLog = query.Backup != nil; query.IsPartition {
 		reader.partitionKey = call.Operation.PartitionKey
+	}
+	if err := reader.selectSource(call.Hash, oldest.Version); err != nil {
+		return err
 	}
 	page, err := reader.readPage(positions)
 	if err != nil {
@@ -140,6 +126,9 @@ type changeReader struct {
 	partitionKey []byte
 	// isLog selects every record, for a backup.
 	isLog bool
+	// usesTail selects tailPages instead of iterator.
+	usesTail  bool
+	tailPages []tailPage
 	// iterator is nil until a bucket may have a change. marks reads the purge marks.
 	iterator       *pebble.Iterator
 	marks          view
@@ -148,6 +137,23 @@ type changeReader struct {
 	// changes is an encoded wire.ChangeList or wire.ChangeLog.
 	changes []byte
 	key     []byte
+}
+
+// selectSource finds the changes after version in the shard's tail, or makes Pebble show those of r.state.
+func (r *changeReader) selectSource(partitionHash, version uint64) error {
+	shard := r.shard
+	switch {
+	case version >= r.state.LastChangeVersion:
+		return nil
+	case r.partitionKey == nil:
+		if r.tailPages, r.usesTail = shard.store.changeTails.findPages(shard.changeTail, version); r.usesTail {
+			return nil
+		}
+		return shard.buffer.Drain()
+	case shard.changes.mayHaveChange(partitionHash, partitionHash, version):
+		return shard.buffer.DrainGroup(getBucketPosition(partitionHash, r.state.Shard.HashRange))
+	}
+	return nil
 }
 
 // readPage first brings all positions to the highest of their versions, and only then to the shard's. So a cursor has
@@ -179,13 +185,16 @@ func (r *changeReader) advancePositions(
 		}
 		for first, isDone := position.First, false; !isDone; {
 			last, version := position.Last, position.Version
-			if isComplete {
+			if isComplete && r.usesTail {
+				version, err = r.readTail(first, last, position.Version, targetVersion)
+			} else if isComplete {
 				last = min(first|bucketMask, position.Last)
-				if version, err = r.readBucket(first, last, position.Version, targetVersion); err != nil {
-					return nil, false, err
-				}
-				isComplete = version == targetVersion
+				version, err = r.readBucket(first, last, position.Version, targetVersion)
 			}
+			if err != nil {
+				return nil, false, err
+			}
+			isComplete = version == targetVersion
 			advanced = wire.AppendPosition(advanced, first, last, version)
 			first, isDone = last+1, last == position.Last
 		}
@@ -224,7 +233,11 @@ func (r *changeReader) readBucket(first, last, version, targetVersion uint64) (r
 				return targetVersion, nil
 			}
 			if first <= hash && hash <= last {
-				if err := r.addChange(hour.Hour, hash, changeVersion); err != nil {
+				value, err := r.iterator.ValueAndErr()
+				if err == nil {
+					err = r.addChange(r.iterator.Key(), value, hash, changeVersion)
+				}
+				if err != nil {
 					return 0, err
 				}
 			}
@@ -239,23 +252,19 @@ func (r *changeReader) readBucket(first, last, version, targetVersion uint64) (r
 	return targetVersion, nil
 }
 
-// addChange adds the record at the iterator's position, unless a consumer does not get it.
-func (r *changeReader) addChange(hour uint32, hash, version uint64) error {
-	encoded, err := r.iterator.ValueAndErr()
-	if err != nil {
-		return err
-	}
+// addChange adds a record, whose key has hash and version, unless a consumer does not get it.
+func (r *changeReader) addChange(key, encoded []byte, hash, version uint64) error {
 	r.remainingBytes -= len(encoded)
-	stored, err := decodeChangeRecord(r.iterator.Key(), encoded)
+	stored, err := decodeChangeRecord(key, encoded)
 	if err != nil {
-		return engine.MarkCorruption(fmt.Errorf("key=%x: %w", r.iterator.Key(), err))
+		return engine.MarkCorruption(fmt.Errorf("key=%x: %w", key, err))
 	}
 	target := partition{hash: hash, namespaceID: r.namespaceID, key: stored.getPartitionKey()}
 	isVisible := stored.hasMutations && string(target.key) != wire.ImportPartitionKey
 	if !r.isLog && (!isVisible || r.partitionKey != nil && !bytes.Equal(target.key, r.partitionKey)) {
 		return nil
 	}
-	purgeVersion, err := r.findPurge(hour, target, version)
+	purgeVersion, err := r.findPurge(binary.BigEndian.Uint32(key[1:]), target, version)
 	switch {
 	case err != nil:
 	case r.isLog:

@@ -53,6 +53,11 @@ func decodeChangeKey(key []byte) (version, hash uint64, err error) {
 	return binary.BigEndian.Uint64(suffix), binary.BigEndian.Uint64(suffix[8:]), nil
 }
 
+// getChangeNamespaceID takes a valid key of the change table.
+func getChangeNamespaceID(key []byte) uint32 {
+	return binary.BigEndian.Uint32(key[changeKeyBytes-changeKeySuffixBytes-layout.NamespaceBytes:])
+}
+
 // appendChangeRecord appends the value of the record at key.
 func appendChangeRecord(buffer, key []byte, change *wire.Change, details *wire.ChangeDetails) ([]byte, error) {
 	start, changeBytes := len(buffer), change.SizeVT()

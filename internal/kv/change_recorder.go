@@ -269,7 +269,7 @@ func (b *Batch) storeChange(isContinued bool) error {
 	b.view.pendingRecords.setRecord(key, value)
 	b.state.LastChangeVersion = c.change.Version
 	b.state.ChangeHourBytes += uint64(len(key) + len(value))
-	b.memory.changedHashes = append(b.memory.changedHashes, changedHash{c.target.hash, c.change.Version})
+	b.memory.addedChanges = append(b.memory.addedChanges, addedChange{c.target.hash, c.change.Version, key, value})
 
 	c.change.PartitionKey = nil
 	c.change.Mutations = c.change.Mutations[:0]

@@ -47,10 +47,12 @@ type Shard struct {
 	applyBuffers cache.Buffers
 	valueChanges valueChanges
 	changes      changeIndex
+	// changeTail is a separate object, because the store's list of tails must not keep an obsolete shard alive.
+	changeTail *changeTail
 }
 
 func (s *Store) newShard(state *wire.ShardState) *Shard {
-	shard := &Shard{store: s, cache: s.rowCache.NewShard(), buffer: s.engine.NewWriteBuffer()}
+	shard := &Shard{store: s, cache: s.rowCache.NewShard(), buffer: s.engine.NewWriteBuffer(), changeTail: &changeTail{}}
 	shard.valueChanges.initialIndex = state.AppliedIndex
 	shard.changes.initialVersion = state.LastChangeVersion
 	// A part of the next entry may be committed already.

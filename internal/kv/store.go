@@ -53,6 +53,7 @@ type Store struct {
 	shards            []*Shard
 	tombstones        []*wire.Tombstone
 	rowCache          *cache.Cache
+	changeTails       changeTails
 	receiverCount     atomic.Uint64
 	// scanStepCount counts the work of the scans that the cache has not answered.
 	scanStepCount atomic.Uint64
@@ -86,6 +87,7 @@ func Open(directory string, options Options) (*Store, error) {
 		ingestionSlot:     make(chan struct{}, 1),
 		format:            storeFormat{slot: make(chan struct{}, 1)},
 	}
+	s.changeTails = changeTails{capacityBytes: int(options.GetRowCacheBytes() / changeTailFraction), rowCache: s.rowCache}
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("load store in directory=%q: %w", directory, err), s.Close())
 	}

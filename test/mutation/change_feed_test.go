@@ -59,7 +59,13 @@ func TestDirectedTestsDetectMutationsOfTheFeed(t *testing.T) {
 		{"view_partition_by_hash_alone", "./internal/kv", "TestViewerTellsThePartitionsOfAShardKeyApart", []substitution{{
 			"internal/kv/change_reader.go", "reader.partitionKey = call.Operation.PartitionKey", "",
 		}}},
-		{"advance_past_full_page", "./internal/kv", "TestSlowConsumerKeepsFewPositionsAndMissesNothingAcrossASplit", []substitution{{
+		{"read_evicted_part_of_tail", "./internal/kv", "TestConsumerMissesNothingBetweenTailAndTable", []substitution{{
+			"internal/kv/change_tail.go", "tail.startVersion = max(tail.startVersion, tail.pages[0].lastVersion)", "",
+		}}},
+		{"read_across_gap_in_tail", "./internal/kv", "TestConsumerMissesNothingBetweenTailAndTable", []substitution{{
+			"internal/kv/change_tail.go", "tail.startVersion = previousVersion", "",
+		}}},
+		{"advance_past_full_page", "./internal/kv", "TestConsumerMissesNothingBetweenTailAndTable", []substitution{{
 			"internal/kv/change_reader.go", "return version, nil", "return targetVersion, nil",
 		}}},
 		{"export_cursor_ignores_lost_snapshot", simulation, "TestExportCursorJoinsFeedAfterSnapshotLoss", []substitution{{

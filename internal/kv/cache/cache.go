@@ -35,6 +35,11 @@ func New(cacheBytes int64) *Cache {
 	return &Cache{capacityBytes: cacheBytes, rows: newRowTable(int(cacheBytes * 2 / 5)), partitions: &partitionCache{}}
 }
 
+// ChargeBytes takes memory from the partitions for another use, or returns it if sizeBytes is negative. The next fill or commit evicts.
+func (c *Cache) ChargeBytes(sizeBytes int) {
+	c.partitions.usedBytes.Add(int64(sizeBytes))
+}
+
 // A Shard is one shard's part of the Cache. Commits keep it current.
 //
 // Invariant: while a stripe's epoch is even, each of its entries equals the committed row. A commit
