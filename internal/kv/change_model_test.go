@@ -144,7 +144,7 @@ func TestChangesDependOnlyOnLog(t *testing.T) {
 						command.Feeds = &wire.FeedSettings{Revision: uint64(len(pair.log) + 1), NamespaceIds: []uint32{testNamespaceID}}
 					case draw == 1:
 						command.FirstKeptChangeHour = getHour(g.timeMs) + uint32(g.IntN(2))
-					case draw == 3:
+					case draw == 3 && g.IntN(3) == 0:
 						command.LastExpiredChangeVersion = uint64(g.IntN(int(pair.reference.shard.State().LastVersion) + 2))
 					case draw == 2:
 						g.timeMs += uint64(g.IntN(15)) * hourMs

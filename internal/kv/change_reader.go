@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kiwave/kvgate/internal/kv/engine"
+	"github.com/kiwave/kvgate/internal/kv/layout"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -222,9 +223,10 @@ func (r *changeReader) readBucket(first, last, version, targetVersion uint64) (r
 			continue
 		}
 		r.key = appendChangeKey(r.key[:0], hour.Hour, position, r.namespaceID, version+1)
-		prefix := r.key[:changeKeyBytes-changeKeySuffixBytes]
+		// Without a bound, the seek in each empty bucket would pass the tombstones that a trim has left in all the later ones.
+		r.iterator.SetBounds(r.key, layout.GetPrefixEnd(r.key[:changeKeyBytes-changeKeySuffixBytes]))
 		r.remainingBytes -= changeSeekBytes
-		for isValid := r.iterator.SeekGE(r.key); isValid && bytes.HasPrefix(r.iterator.Key(), prefix); isValid = r.iterator.Next() {
+		for isValid := r.iterator.SeekGE(r.key); isValid; isValid = r.iterator.Next() {
 			changeVersion, hash, err := decodeChangeKey(r.iterator.Key())
 			if err != nil {
 				return 0, engine.MarkCorruption(fmt.Errorf("key=%x: %w", r.iterator.Key(), err))

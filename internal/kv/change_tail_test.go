@@ -43,13 +43,18 @@ func TestTailHidesPurgedChangesAndOtherNamespaces(t *testing.T) {
 
 // The consumer's pauses make the tail evict, stop and start again, so pages come from it and from the table in any order.
 func TestConsumerMissesNothingBetweenTailAndTable(t *testing.T) {
-	const partitionCount = 20
+	const partitionCount, valueBytes, tailChangeCount, wholePageBytes = 20, 10_000, 10, 1 << 20
 	f, random := newFeedFixture(t), rand.New(rand.NewPCG(1, 2))
-	f.store.changeTails.capacityBytes = 256 << 10
+	f.store.changeTails.capacityBytes = tailChangeCount * valueBytes
 	positions := f.getChangePositions()
 	var writtenCounts, readCounts [partitionCount]int
-	readCountsBySource, stopCount := map[bool]int{}, 0
-	consume := func(changes []*wire.Change) {
+	writeAndRead := func(writeCount, budgetBytes int) {
+		for range writeCount {
+			index := random.IntN(partitionCount)
+			f.apply(newPut(strconv.Itoa(index), strconv.Itoa(writtenCounts[index]), strings.Repeat("v", valueBytes)))
+			writtenCounts[index]++
+		}
+		page, changes := f.decodeChangePage(f.readChangePage(positions, "", budgetBytes))
 		for _, change := range changes {
 			index, _ := strconv.Atoi(string(change.PartitionKey))
 			if sortKey := string(change.Mutations[0].SortKey); sortKey != strconv.Itoa(readCounts[index]) {
@@ -57,28 +62,25 @@ func TestConsumerMissesNothingBetweenTailAndTable(t *testing.T) {
 			}
 			readCounts[index]++
 		}
-	}
-	for range 300 {
-		for range []int{1, 1, 1, 3, 3, 10, 60}[random.IntN(7)] {
-			index := random.IntN(partitionCount)
-			f.apply(newPut(strconv.Itoa(index), strconv.Itoa(writtenCounts[index]), strings.Repeat("v", []int{1, 20, 30_000}[random.IntN(3)])))
-			writtenCounts[index]++
-		}
-		tail := f.shard.changeTail
-		if !tail.isActive {
-			stopCount++
-		}
-		readCountsBySource[tail.isActive && positions[len(positions)-1].Version >= tail.startVersion]++
-		page, changes := f.decodeChangePage(f.readChangePage(positions, "", []int{1, 50_000, 1 << 20}[random.IntN(3)]))
-		consume(changes)
 		if positions = page.Positions; len(positions) > 3 || f.store.changeTails.sizeBytes > f.store.changeTails.capacityBytes {
-			t.Fatalf("positions=%v and size_bytes=%d exceed their limits", positions, f.store.changeTails.sizeBytes)
+			t.Fatalf("positions=%v and size_bytes=%d, expected both within their limits", positions, f.store.changeTails.sizeBytes)
+		}
+		if page.IsComplete && readCounts != writtenCounts {
+			t.Fatalf("read_counts=%v, expected %v", readCounts, writtenCounts)
 		}
 	}
-	if consume(f.readAllChanges(positions)); readCounts != writtenCounts {
-		t.Errorf("read_counts=%v, expected %v", readCounts, writtenCounts)
+	// The consumer falls behind the tail while it reads.
+	writeAndRead(1, wholePageBytes)
+	for range tailChangeCount {
+		writeAndRead(3, 1)
 	}
-	if min(readCountsBySource[false], readCountsBySource[true], 5*stopCount) < 30 {
-		t.Errorf("read_counts_by_source=%v and stop_count=%d, expected many of each", readCountsBySource, stopCount)
+	writeAndRead(0, wholePageBytes)
+	// The tail stops while the consumer is within it, and starts again after a gap.
+	writeAndRead(1, wholePageBytes)
+	f.shard.changeTail.readPageCount = 0
+	writeAndRead(3, 1)
+	writeAndRead(1, wholePageBytes)
+	for range 200 {
+		writeAndRead([]int{1, 1, 3, 3 * tailChangeCount}[random.IntN(4)], []int{1, 5 * valueBytes, wholePageBytes}[random.IntN(3)])
 	}
 }
