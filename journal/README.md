@@ -11,6 +11,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Configuring the peers](peers.md)
 - [Width: every operation at every size](width.md)
 - [Scaling to a fleet](scaling.md)
+- [What fails first in a larger fleet](larger-fleets.md)
 - [The rehearsal on 24 storage machines](rehearsal.md)
 - [Data beyond memory](large-data.md)
 - [Cold reads and a deep level 0](cold-reads.md)
@@ -31,6 +32,8 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [One overload controller per client process](client-overload.md)
 - [Bursts whose actions differ from the usual ones](mixed-traffic.md)
 - [Connections, handshakes and refusals over HTTP](http-overhead.md)
+- [Inferring the actions of HTTP clients](http-actions.md)
+- [Thousands of waiting viewers](waiting-viewers.md)
 - [HTTP clients that do not cooperate](http-clients.md)
 - [Overload in the sidecar and in the SDK's own process](sidecar-overload.md)
 - [Actions over the Redis protocol](redis-actions.md)
@@ -121,6 +124,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Security](security.md)
 - [A revocation holds for gateways that the command cannot wait for](revocation-fails-closed.md)
 - [Observability](observability.md)
+- [Usage by tenant and namespace](tenant-usage.md)
 - [Packaging and rolling updates](packaging.md)
 - [Reopening a local cluster after one disk is wiped](local-cluster.md)
 

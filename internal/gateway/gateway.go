@@ -104,6 +104,7 @@ type Gateway struct {
 	parked        quota.Destination
 	stateChecks   singleflight.Group
 	changeWaiters changeWaiters
+	changePages   *quota.Scheduler
 
 	// ctx ends at Close, and announcement at Withdraw or Close.
 	ctx              context.Context
@@ -155,14 +156,13 @@ func New(config Config) (*Gateway, error) {
 		executions:        map[*execution]struct{}{},
 	}
 	g.largeReads = limits.NewLargeReadScheduler(g.admission.GetSmallRequestDelay)
+	g.changePages = quota.NewScheduler(quota.NewOverheadResource(pageCost, g.GetQueueDelay))
 	g.seedChannels = transport.NewPool(transport.ChannelOptions{Network: config.Network, OnSilence: g.handleSilence})
 	g.silenceDetected = make(chan struct{}, 1)
 	g.startedAt, g.hotPartitions.policy = time.Now(), config.Reads.HotPartitions
 	g.view.Store(newView(&membership{}, topology.NewRoutingTable()))
 	g.cache = rowcache.New(cmp.Or(config.CacheBytes, DefaultCacheBytes))
-	g.telemetry.IsCached = func(namespace string, partitionKey []byte) bool {
-		return g.view.Load().settings.namespaces[namespace].IsCached(partitionKey)
-	}
+	g.telemetry.FindNamespace = func(name string) *wire.Namespace { return g.view.Load().settings.namespaces[name] }
 	g.metrics = newMetrics(g)
 	if err := g.metrics.register(config.Registerer); err != nil {
 		return nil, err
@@ -174,6 +174,7 @@ func New(config Config) (*Gateway, error) {
 	g.startGoroutine(g.rerouteOnViewChange)
 	g.startGoroutine(g.runProber)
 	g.startGoroutine(g.runUsageReports)
+	g.startGoroutine(g.runUsageArchiving)
 	g.startGoroutine(func() { g.scheduler.Run(g.ctx) })
 	return g, nil
 }
@@ -209,6 +210,8 @@ func (g *Gateway) Handle(call *transport.Call) {
 		g.handleWatchGateways(call)
 	case wire.Method_METHOD_TELEMETRY:
 		g.handleTelemetry(call)
+	case wire.Method_METHOD_READ_USAGE:
+		call.Reply(g.buildUsageReport())
 	default:
 		call.Fail(fmt.Errorf("method=%s is not served by a gateway", call.Method))
 	}
@@ -350,7 +353,7 @@ func (g *Gateway) rerouteOnViewChange() {
 		case <-g.ctx.Done():
 			return
 		case <-g.viewChanged:
-			g.changeWaiters.announceRoutes()
+			g.changeWaiters.announceRoutes(g.view.Load())
 			for _, execution := range g.listExecutions() {
 				execution.reconcileAttempts()
 			}

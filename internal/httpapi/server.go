@@ -59,6 +59,9 @@ type Options struct {
 	// replaces the oldest without an authenticated request or beyond its tenant's share, or else gets 429. Above
 	// three quarters of it, every response to a tenant with many connections closes its own.
 	MaxConnections int
+	// MaxWaitingReads (default 12,800, or less with few file descriptors) bounds the further connections that wait for a change.
+	// With TLS, half as many may.
+	MaxWaitingReads int
 	// HeaderTimeout (default 10 s) bounds the receipt of a request's headers.
 	HeaderTimeout time.Duration
 	// TransferTimeout (default 30 s) bounds the receipt of a whole request, and the sending of a response.
@@ -86,11 +89,11 @@ type Server struct {
 	executor Executor
 	options  Options
 	limiter  *connlimit.Limiter
-	// handshakeCount is the part of connectionCount that has TLS and has sent no request yet.
-	handshakeCount     atomic.Int64
+	// inactiveCount is the part of connectionCount that is suspended, or that has TLS and gives way until its first request.
+	inactiveCount      atomic.Int64
 	connectionCount    atomic.Int64
 	uploads, downloads transferSet
-	changeWaiters      quota.WaiterSet
+	waiters            quota.WaiterSet
 	mutex              sync.Mutex
 	connections        map[*connection]struct{}
 	// removed wakes Shutdown.
@@ -98,6 +101,8 @@ type Server struct {
 	// refusals and accepts are nil without overload protection.
 	refusals, accepts *quota.Scheduler
 	cpuDelay          delayMeter
+	// patterns maps each *quota.Tenant to its *callPattern.
+	patterns sync.Map
 	// acceptResumedAt is the end of the accept loop's latest wait for a turn. Only that loop uses it.
 	acceptResumedAt time.Time
 	// draining ends at Shutdown.
@@ -110,6 +115,7 @@ func NewServer(executor Executor, options Options) *Server {
 	options.MaxConnectionAge = cmp.Or(options.MaxConnectionAge, 20*time.Second)
 	options.MaxConnectionRequests = cmp.Or(options.MaxConnectionRequests, 10_000)
 	options.MaxConnections = cmp.Or(options.MaxConnections, fdlimit.HTTPPort.GetCount())
+	options.MaxWaitingReads = cmp.Or(options.MaxWaitingReads, fdlimit.HTTPPortAndWaits.GetCount()-fdlimit.HTTPPort.GetCount())
 	options.HeaderTimeout = cmp.Or(options.HeaderTimeout, 10*time.Second)
 	options.TransferTimeout = cmp.Or(options.TransferTimeout, 30*time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
@@ -129,24 +135,38 @@ func NewServer(executor Executor, options Options) *Server {
 	return s
 }
 
-// serveRequest reads a request and answers it.
-func (e *exchange) serveRequest() {
-	s, c := e.server, e.connection
+// serveRequest reads a request, and answers or suspends it.
+func (s *Server) serveRequest(c *connection) *exchange {
+	e := &exchange{server: s, connection: c, startedAt: time.Now()}
 	if problem := e.readRequest(); e.request == nil {
 		e.isLast = true
 		if e.isBroken = problem == nil; !e.isBroken {
 			e.sendBytes(formatLastResponse(problem))
 		}
-		return
+		return e
 	}
-	defer e.upload.release()
-	defer e.download.release()
 	e.fields = e.fieldBuffer[:0]
 	s.cpuDelay.addSample(e.startedAt, e.startedAt.Sub(c.getReceivedAt()))
-	e.isLast = s.shouldRetire(c, e.startedAt) || e.isLast
-	if problem := e.dispatch(); problem != nil {
+	e.countRequest()
+	e.finishRequest(e.dispatch)
+	return e
+}
+
+// finishRequest runs respond, and answers with its problem if it has one.
+func (e *exchange) finishRequest(respond func() *problem) {
+	s, c := e.server, e.connection
+	defer func() {
+		if e.startWait == nil {
+			e.upload.release()
+			e.download.release()
+		}
+	}()
+	if problem := respond(); problem != nil {
 		e.dropHeaders()
 		e.writeProblem(problem)
+	}
+	if e.startWait != nil {
+		return
 	}
 	c.headerCharge = quota.Charge{Pool: s.options.Limiter.Requests}
 	if e.tenant != nil {
@@ -154,7 +174,7 @@ func (e *exchange) serveRequest() {
 		c.isShared = c.isShared || c.latestTenant != nil && c.latestTenant != e.tenant
 		c.latestTenant = e.tenant
 	}
-	if !e.isRefused {
+	if e.recordStep(); !e.isRefused {
 		e.refundOverhead()
 	}
 }
@@ -169,12 +189,14 @@ type exchange struct {
 	// token outlasts the request's headers.
 	token           string
 	isAuthenticated bool
-	// tenant is set once the headers are accepted.
-	tenant *quota.Tenant
+	// tenant is set once the headers are accepted, and pattern then too if they name no action.
+	tenant  *quota.Tenant
+	pattern *callPattern
 
-	query      query
-	headers    writeHeaders
-	isBodyRead bool
+	query       query
+	headers     writeHeaders
+	headerBytes int
+	isBodyRead  bool
 	// awaitsContinue means that the client sends its body only after a 100 response.
 	awaitsContinue bool
 	// hasActionID means that the client has named an action, and isRefused that the response serves nothing.
@@ -182,6 +204,8 @@ type exchange struct {
 	// hasExecuted is set by the first of a scan's rounds, the only one that has waited in a queue.
 	hasExecuted bool
 	wasAdmitted bool
+	// startWait is set from trySuspend until suspend.
+	startWait func(resume func(respond func() *problem))
 
 	responseHead
 	fieldBuffer [64]byte
@@ -235,6 +259,7 @@ func (e *exchange) executeCall() (*wire.Response, *problem) {
 	ctx := e.grant.GetContext()
 	isFirstRound := !e.hasExecuted
 	if isFirstRound {
+		e.confirmStep()
 		e.hasExecuted, ctx = true, wire.WithReceivedAt(ctx, e.connection.getReceivedAt())
 	}
 	if len(e.call.Operations) > 1 {

@@ -16,6 +16,7 @@ import (
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/admin"
 	"github.com/kiwave/kvgate/internal/adminclient"
+	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/httpapi"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/redis/resp"
@@ -106,7 +107,7 @@ func (s *Sidecar) startRedis(config SidecarConfig) error {
 		options.CheckPassword = func(password []byte) bool { return config.Passwords.Check(password, time.Now()) }
 	}
 	s.redisServer, s.redisAddress = resp.NewServer(s.upstream, options), address
-	s.startServing(s.redisServer.Serve, addTLS(transport.AddTimestamps(listener), s.credentials.NewServerTLS(), nil))
+	s.startServing(s.redisServer.Serve, addTLS(transport.AddTimestamps(listener), s.credentials.NewServerTLS(), fdlimit.RedisPort, nil))
 	return nil
 }
 
@@ -121,8 +122,9 @@ func (s *Sidecar) startHTTP(config SidecarConfig) error {
 		options.AuthenticateToken = config.Passwords.AuthenticateToken
 	}
 	options.Changes = s.upstream
+	options.MaxWaitingReads = fdlimit.SidecarWaits.GetCount()
 	s.httpServer, s.httpAddress = httpapi.NewServer(s.upstream, options), address
-	listener = addTLS(transport.AddTimestamps(listener), s.credentials.NewServerTLS(), s.httpServer.GetHandshakeScheduler())
+	listener = addTLS(transport.AddTimestamps(listener), s.credentials.NewServerTLS(), fdlimit.HTTPPort, s.httpServer.GetHandshakeScheduler())
 	s.startServing(s.httpServer.Serve, listener)
 	return nil
 }

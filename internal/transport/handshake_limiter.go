@@ -6,9 +6,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/quota"
 )
 
@@ -17,6 +19,8 @@ const (
 	handshakeCost = 500
 	// maxHandshakeWait bounds the backlog of a burst. One idle CPU serves the handshakes of a full port in that time.
 	maxHandshakeWait = 5 * time.Second
+	// firstRecordTimeout is how long after its first read a connection without a complete record stops delaying its host.
+	firstRecordTimeout = time.Millisecond
 	// maxHandshakeCount bounds the connections of one listener that are in their handshake. On the binary port, that includes the token.
 	maxHandshakeCount = 512
 	// maxWorkingHandshakeCount is slotPool.maxWorkingCount for them.
@@ -48,33 +52,47 @@ func runServerHandshake(session *tls.Conn) error {
 // handshakeLimiter bounds the CPU time and the memory of one listener's unauthenticated connections. The remote
 // hosts take turns in scheduler, and a connection that gets none within maxHandshakeWait is closed.
 type handshakeLimiter struct {
+	*hostQueue
 	scheduler      *quota.Scheduler
 	started, large slotPool
 }
 
-func newHandshakeLimiter(scheduler *quota.Scheduler) *handshakeLimiter {
+func newHandshakeLimiter(listener net.Listener, share fdlimit.Share, scheduler *quota.Scheduler) *handshakeLimiter {
 	if scheduler == nil {
 		scheduler = quota.NewConnectionScheduler(0, nil)
 	}
 	return &handshakeLimiter{
+		hostQueue: newHostQueue(listener, share.GetUncappedCount()),
 		scheduler: scheduler,
 		started:   slotPool{maxCount: maxHandshakeCount, maxWorkingCount: maxWorkingHandshakeCount},
 		large:     slotPool{maxCount: maxLargeHandshakeCount},
 	}
 }
 
-func (l *handshakeLimiter) newGuard() *handshakeGuard {
-	g := &handshakeGuard{limiter: l}
+// acceptGuarded replaces Accept.
+func (l *handshakeLimiter) acceptGuarded() (net.Conn, *handshakeGuard, error) {
+	queued, err := l.acceptNext()
+	if err != nil {
+		return nil, nil, err
+	}
+	g := &handshakeGuard{limiter: l, maxWait: maxHandshakeWait - time.Since(queued.queuedAt)}
+	g.started.host, g.large.host = queued.host.name, queued.host.name
+	g.endFirstDelay = sync.OnceFunc(func() { l.countDelayed(g.started.host, -1, false) })
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	return g
+	return queued.conn, g, nil
 }
 
 // handshakeGuard is one accepted connection's use of a handshakeLimiter. A nil guard limits nothing.
 type handshakeGuard struct {
 	limiter        *handshakeLimiter
 	started, large slot
+	// endFirstDelay ends the delay with which the hostQueue has passed the connection on. It may be repeated.
+	endFirstDelay func()
+	hasRead       bool
+	// maxWait is what the hostQueue has left of maxHandshakeWait.
+	maxWait time.Duration
 	// isReleased is set once the connection has authenticated or is closed.
-	isReleased atomic.Bool
+	isReleased, isClosed atomic.Bool
 	// ctx ends then too.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -89,6 +107,10 @@ type handshakeGuard struct {
 func (g *handshakeGuard) readCiphertext(socket net.Conn, buffer []byte) (int, error) {
 	if err := g.checkBuffered(); err != nil {
 		return 0, err
+	}
+	if g != nil && !g.hasRead {
+		g.hasRead = true
+		time.AfterFunc(firstRecordTimeout, g.endFirstDelay)
 	}
 	g.startGracePeriod()
 	size, err := socket.Read(buffer)
@@ -125,10 +147,12 @@ func (g *handshakeGuard) acquireSlots(socket net.Conn, received []byte) bool {
 }
 
 // waitToStart reports whether the connection has got its turn and its started slot.
-func (g *handshakeGuard) waitToStart(socket net.Conn) bool {
-	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String()) // The addresses without a port share "".
-	g.started.host, g.large.host = host, host
-	isTurn, _ := g.limiter.scheduler.Wait(g.ctx, quota.Work{Tenant: host, Cost: handshakeCost, MaxWait: maxHandshakeWait})
+func (g *handshakeGuard) waitToStart(socket net.Conn) (hasStarted bool) {
+	host := g.started.host
+	g.limiter.countDelayed(host, 1, false)
+	g.endFirstDelay()
+	defer func() { g.limiter.countDelayed(host, -1, hasStarted) }()
+	isTurn, _ := g.limiter.scheduler.Wait(g.ctx, quota.Work{Tenant: host, Cost: handshakeCost, MaxWait: g.maxWait})
 	return isTurn && g.limiter.started.acquire(&g.started, func() {
 		_ = socket.Close()
 		// The reader may be in the other queue, where it would not notice.
@@ -155,6 +179,15 @@ func (g *handshakeGuard) releaseSlots(isAuthenticated bool) {
 		g.cancel()
 		g.limiter.large.release(&g.large, isAuthenticated)
 		g.limiter.started.release(&g.started, isAuthenticated)
+	}
+}
+
+// recordClose follows the connection's end. It may be repeated.
+func (g *handshakeGuard) recordClose() {
+	if g != nil && !g.isClosed.Swap(true) {
+		g.endFirstDelay()
+		g.releaseSlots(false)
+		g.limiter.recordClose()
 	}
 }
 
