@@ -11,8 +11,9 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-func (f *fixture) getRowMetadata(partitionKey, sortKey string) (cache.RowMetadata, bool) {
-	target := partition{hash: wire.HashKey([]byte(partitionKey)), namespaceID: testNamespaceID, key: []byte(partitionKey)}
+// getRowMetadata looks up a row of the partition "user".
+func (f *fixture) getRowMetadata(sortKey string) (cache.RowMetadata, bool) {
+	target := partition{hash: wire.HashKey([]byte("user")), namespaceID: testNamespaceID, key: []byte("user")}
 	metadata, status := f.shard.cache.GetRowMetadata(target.encodeRowKey([]byte(sortKey)), false)
 	return metadata, status == cache.MetadataFound
 }
@@ -43,13 +44,13 @@ func TestWritesLoadMetadataAndReadsReplaceIt(t *testing.T) {
 			if write := newPutIfPresent("user", formatSortKey(index), value); isPrefetched {
 				f.prefetchRows(write)
 				// The apply's own lookup must leave the load to the next prefetch.
-				f.getRowMetadata("user", "")
+				f.getRowMetadata("")
 			} else {
 				f.apply(write)
 			}
 		}
 		lastKey := formatSortKey(rowCount - 1)
-		if metadata, found := f.getRowMetadata("user", lastKey); !found || !metadata.IsValueOmitted || metadata.ValueBytes != valueBytes {
+		if metadata, found := f.getRowMetadata(lastKey); !found || !metadata.IsValueOmitted || metadata.ValueBytes != valueBytes {
 			t.Fatalf("is_prefetched=%v: found=%v and metadata=%+v, expected only the length %d", isPrefetched, found, metadata, valueBytes)
 		}
 		gets := generateOperations(20, func(index int) *wire.Operation { return newOperation(wire.OpGet, "user", formatSortKey(10+index)) })
@@ -58,7 +59,7 @@ func TestWritesLoadMetadataAndReadsReplaceIt(t *testing.T) {
 				t.Fatalf("sort_key=%s has %d bytes, expected %d", call.Operation.SortKey, len(call.Result.Value), valueBytes)
 			}
 		}
-		if metadata, _ := f.getRowMetadata("user", lastKey); string(metadata.Row.Value) != value {
+		if metadata, _ := f.getRowMetadata(lastKey); string(metadata.Row.Value) != value {
 			t.Errorf("is_prefetched=%v: metadata=%+v after the gets, expected the value", isPrefetched, metadata)
 		}
 	}
@@ -95,7 +96,7 @@ func TestCachedMetadataChangesNoResult(t *testing.T) {
 			newOperation(wire.OpGet, "user", sortKey),
 		}[random.IntN(8)]
 		if cached.isPartitionCached("user") {
-			if metadata, _ := cached.getRowMetadata("user", sortKey); metadata.IsValueOmitted {
+			if metadata, _ := cached.getRowMetadata(sortKey); metadata.IsValueOmitted {
 				omittedCount++
 			}
 		}

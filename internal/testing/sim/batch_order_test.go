@@ -60,7 +60,7 @@ func TestReadSkippedForSizePrecedesLaterWrite(t *testing.T) {
 				{Type: wire.OpDeleteRange, PartitionKey: partition, SortKey: []byte("k")},
 			}})
 			if sizeBytes := len(response.ResultAt(5).Value); sizeBytes != wire.MaxValueBytes {
-				t.Fatalf("%s: the large value has %d bytes", name, sizeBytes)
+				t.Fatalf("%s: the large value has %d bytes, in result=%.200v", name, sizeBytes, response.ResultAt(5).String())
 			}
 			if get, scan := response.Results[6], response.Results[7]; string(get.Value) != name || len(scan.GetDetail().GetItems()) != 1 {
 				t.Errorf("%s: get=%v and scan=%v, expected both to find k", name, get, scan)
