@@ -71,6 +71,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Key layout and Pebble settings](key-layout.md)
 - [Raft log: segment files instead of Pebble](raft-log.md)
 - [The cost of an applied write](apply-cost.md)
+- [What an action costs the storage nodes](storage-cost.md)
 - [The row cache](row-cache.md)
 - [Dead rows, and whose expiry time a field has](dead-rows.md)
 - [Flushes and compactions against requests](pacing.md)

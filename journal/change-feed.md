@@ -84,3 +84,32 @@ The cause of the two high p99s above is not known.
 
 Three nodes on a tmpfs of 600 MiB, with overwrites of 64 KiB that do not fill it without the feed, refused puts intermittently for 23 s. Each moment of free space restarted the 15 s that consumers get
 to finish. Now only a disk that is no longer low does, and the refusals last 16 s. Deleting at once would end them sooner, but a passing shortage would then put a gap in every continuous backup.
+
+## A tail in memory
+
+A consumer that keeps up polls every 100 ms. Each poll drained the shard's write buffer and took a seek per bucket and level. A replica with such a consumer now also appends its changes to pages in memory,
+which take up to a 16th of the row cache. It stops once no read has come for the life of those pages. Readers of one partition, and consumers that are further behind, use the table.
+
+| Two saturated clusters at once on 4 vCPUs, µs per action | Without the tail | With it |
+| --- | --- | --- |
+| Reading changes | 106, and 37 for its drains | 20 |
+| All roles: with a feed and a consumer, over without | 5,819 over 5,214, with a compaction in the first only | 4,799 over 4,486, with none |
+
+Those runs had an uncompressed level 0, which [was reverted](storage-cost.md#each-change-by-itself) because a feed then saturated the disk of the 32-vCPU machine. Compressed and without the tail, one run there had 3,430 actions/s against
+4,340 to 5,000 without a feed. Of its further 1,300 µs in storage, compactions took 370, flushes 190, and reading the changes 90. **The tail by itself therefore does not reach the target of 10%**, and the final build was not timed there.
+
+The cause is that each value is stored twice, and that every flush adds to every bucket of the current hour, so compactions keep rewriting that hour. Two designs would avoid the rewriting, and neither was built.
+Keys that start with a minute instead of an hour would give a shard 1,500 segments to snapshot and to seek in. Separating only this table's values into blob files would need pacing, reclamation and erasure to know such files.
+
+## Trimming within an hour
+
+A full disk could only delete the whole current hour, so it first refused puts for 15 s while consumers finished. A command now deletes the changes up to a version, with one range tombstone per bucket and feed.
+The leader samples its version every 5 s. On a full disk it keeps the last 30 s, at once, and on a low one the last 10 minutes. It does so only if that deletes half of the changes, because compactions rewrite the rest.
+
+| 3 nodes on a tmpfs of 600 MiB each, 50 overwrites of 64 KiB a second for 200 s, one run each | Whole hours | Up to a version |
+| --- | --- | --- |
+| Periods of refused puts, s | 2.9 and 0.1 | 0.1 and 2.2 |
+| A consumer that keeps up | Got `cursor_expired` | Continued |
+
+At this rate the earlier rule refused for less than was expected: compactions freed enough for puts to resume, and the hour then went under a consumer that was no longer finishing. Changes that fill a disk within
+a minute still take the earlier path. The first version made reads quadratic, because the seek in an empty bucket passed the tombstones of all later ones. Each seek now has an upper bound.

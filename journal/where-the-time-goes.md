@@ -93,3 +93,41 @@ So p99 at the moderate load is about a fifth lower in every round, and the other
 **What stands in the way.** The machine still serves 1.6M calls/s on 27 cores, at 1.7 to 2.2 times the skeleton's cost. Storage computes about 8% more than in the earlier runs under load,
 and twice as much unloaded; that was not profiled, and the machines differ. The remaining cost has no large part: [hand-offs.md](hand-offs.md) finds that removing a hand-off gains nothing,
 and that no function outside the kernel has more than 3%. Only fewer frames or fewer writes per action would reach the targets.
+
+## After the work on the storage nodes' cost
+
+The build had the changes in [storage-cost.md](storage-cost.md) and an uncompressed level 0, which was reverted afterwards. Each column is one run.
+**The host withheld up to 3 cores in these runs, and up to 10 in those below, so they show neither a gain nor a loss of throughput.** No run had a wrong answer.
+
+| | `chat`, 50 actions/s | `chat`, 3,500 | `chat-declared`, 3,500 | `chat`, 6,700, the target | `chat-declared`, 10,000, the target |
+| --- | --- | --- | --- | --- | --- |
+| Cores that the host withheld | 0.0 | 3.0 | 2.6 | 3.0 | 1.0 |
+| Calls served per second | 15,200 | 1.04M | 1.05M | 1.37M. The run is invalid | 1.68M |
+| The limit | p50 of 5.1 ms | | | 2.7M to 3.5M calls/s | Not measured |
+| Action p50, ms | 11.3 | 51 | 49 | 844 | 676 |
+| Action p99, ms | 17 | 180 | 78 | 32% unsuccessful | 44% unsuccessful |
+| One stage at the gateway: half, 90%, 99% done within, ms | 0.5, 2, 4 | 4, 16, 32 | 4, 8, 16 | 64, 128, 128 | 64, 64, 128 |
+| One request at a storage node, ms | 0.25, 2, 2 | 0.5, 8, 16 | 0.5, 8, 16 | 4, 32, 64 | 2, 16, 32 |
+| One log sync, ms | 0.5, 1, 1 | 1, 4, 8 | 2, 4, 8 | 2, 8, 16 | 2, 4, 8 |
+| Cores computing: storage, gateways, generator | 0.3, 0.1, 0.1 | 8.1, 3.3, 3.6 | 7.6, 3.6, 3.8 | 9.0, 4.4, 4.9 | 9.8, 4.9, 5.9 |
+| Cores in the kernel, for sockets, files and scheduling | 0.3, 0.1, 0.1 | 3.2, 2.1, 1.6 | 3.0, 2.1, 1.7 | 3.1, 1.4, 1.3 | 2.4, 1.5, 1.4 |
+| Threads that wait for a core | 0.5, 0.2, 0.1 | 5.7, 4.1, 5.4 | 4.8, 3.3, 4.5 | 11.2, 8.2, 11.4 | 11.1, 8.0, 11.9 |
+| Cores that wait for the disk; idle cores | 0.0; 30.9 | 1.0; 7.2 | 1.0; 7.8 | 0.8; 5.2 | 0.8; 4.7 |
+| Least and most busy storage node, cores | 0.2, 0.2 | 3.7, 3.8 | 3.5, 3.6 | 3.9, 4.1 | 4.0, 4.1 |
+
+The same build alternated with beb1449a, each with its own `kvbench`. A cell has the three rounds in order.
+
+| | This build | beb1449a |
+| --- | --- | --- |
+| Unloaded p50, ms (5 s) | 12.7, 15.4, 12.2 | 18.2, 16.2, 13.4 |
+| 400 actions outstanding (10 s): million calls/s | 0.77, 1.36, 1.31 | 0.98, 1.21, 1.47 |
+| Cores that the host withheld meanwhile | 9.3, 2.0, 2.3 | 5.1, 0.3, 0.1 |
+| Storage CPU time per action, µs | 3,570; 2,629; 2,792 | 3,259; 3,143; 2,780 |
+| The same, over that of the gateways and the generator | 1.06, 1.02, 1.05 | 1.05, 1.13, 1.15 |
+| Objects that storage allocates per action | 908, 755, 786 | 1,053; 1,138; 1,106 |
+
+**Why the last ones were last** has not changed: the nodes are equally busy, and the slowest tenth of the stages decides an action's latency.
+
+**What stands in the way.** Both capacity targets and the unloaded one are missed. At 2M calls/s the 27 cores that the kernel keeps busy have 4.0 ms for an action, and it takes about 5.4: 2.9 in storage with level 0 compressed, 1.2 in the gateways
+and 1.3 in the generator. Storage is at 2.5 times its estimated floor, [evenly over its subsystems](storage-cost.md#by-subsystem). The declarations save little on three nodes, where a stage asks at most three anyway.
+Their 3M calls/s would leave 2.7 ms, which the gateways and the generator nearly take by themselves.

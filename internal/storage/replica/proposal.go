@@ -16,6 +16,7 @@ import (
 
 // maxInFlightProposals makes writes that arrive during replication share the next entry. An entry
 // costs far more than a write in it, but a limit of two delays writes at a moderate load (journal/hand-offs.md).
+// An overlapBudget lowers it at a high rate.
 const maxInFlightProposals = 4
 
 // refusalRetryAfter is the hint for a write that leaves the queue without being proposed.
