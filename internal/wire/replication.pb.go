@@ -1049,8 +1049,10 @@ type Heartbeat struct {
 	Throughput   uint32 `protobuf:"varint,531,opt,name=throughput,proto3" json:"throughput,omitempty"`
 	// As in NodeReport.
 	ReleasedFraction float32 `protobuf:"fixed32,532,opt,name=released_fraction,json=releasedFraction,proto3" json:"released_fraction,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sender is offered no more than usual.
+	DemandSteady  bool `protobuf:"varint,533,opt,name=demand_steady,json=demandSteady,proto3" json:"demand_steady,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -1312,6 +1314,13 @@ func (x *Heartbeat) GetReleasedFraction() float32 {
 		return x.ReleasedFraction
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetDemandSteady() bool {
+	if x != nil {
+		return x.DemandSteady
+	}
+	return false
 }
 
 // A Raft heartbeat that needs no response, for a follower that has acknowledged commit_index.
@@ -2284,8 +2293,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"fromNodeId\x12)\n" +
 	"\x10from_incarnation\x18\x03 \x01(\x06R\x0ffromIncarnation\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xe3\n" +
-	"\n" +
+	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\x89\v\n" +
 	"\tHeartbeat\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x122\n" +
@@ -2326,7 +2334,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"throughput\x18\x93\x04 \x01(\rR\n" +
 	"throughput\x12,\n" +
-	"\x11released_fraction\x18\x94\x04 \x01(\x02R\x10releasedFraction\"\xde\x01\n" +
+	"\x11released_fraction\x18\x94\x04 \x01(\x02R\x10releasedFraction\x12$\n" +
+	"\rdemand_steady\x18\x95\x04 \x01(\bR\fdemandSteady\"\xde\x01\n" +
 	"\fCommitNotice\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +

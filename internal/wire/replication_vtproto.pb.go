@@ -350,6 +350,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.QueueDelayUs = m.QueueDelayUs
 	r.Throughput = m.Throughput
 	r.ReleasedFraction = m.ReleasedFraction
+	r.DemandSteady = m.DemandSteady
 	if rhs := m.MovedNodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -1234,6 +1235,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.ReleasedFraction != that.ReleasedFraction {
+		return false
+	}
+	if this.DemandSteady != that.DemandSteady {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2558,6 +2562,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DemandSteady {
+		i--
+		if m.DemandSteady {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.ReleasedFraction != 0 {
 		i -= 4
@@ -4133,6 +4149,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.ReleasedFraction != 0 {
 		n += 6
+	}
+	if m.DemandSteady {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7397,6 +7416,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.ReleasedFraction = float32(math.Float32frombits(v))
+		case 533:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DemandSteady", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DemandSteady = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12480,6 +12519,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.ReleasedFraction = float32(math.Float32frombits(v))
+		case 533:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DemandSteady", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DemandSteady = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
