@@ -262,6 +262,9 @@ func TestFullDisksDeleteChangesAndAcceptPutsAgain(t *testing.T) {
 
 func TestFullDisksKeepRecentChangesAndRefusePutsBriefly(t *testing.T) {
 	const putInterval, valueBytes = 200 * time.Millisecond, 8 << 10
+	if testing.Short() {
+		t.Skip("it writes for 80 s of virtual time")
+	}
 	runScenario(t, sim.Options{OmitsSyncedCopies: true}, func(t *testing.T, s *scenario) {
 		s.SetFeed(true)
 		start, key := s.getChangeCursor(""), s.getUnusedKey()
