@@ -30,6 +30,8 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [One ledger for calls and bytes](limits.md)
 - [A tenant's limit for the whole fleet](fleet-limit.md)
 - [One overload controller per client process](client-overload.md)
+- [Detecting an overload by the work in its queue](excess-work.md)
+- [What makes a late window slow](late-windows.md)
 - [Bursts whose actions differ from the usual ones](mixed-traffic.md)
 - [Connections, handshakes and refusals over HTTP](http-overhead.md)
 - [Inferring the actions of HTTP clients](http-actions.md)
@@ -69,6 +71,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Key layout and Pebble settings](key-layout.md)
 - [Raft log: segment files instead of Pebble](raft-log.md)
 - [The cost of an applied write](apply-cost.md)
+- [What an action costs the storage nodes](storage-cost.md)
 - [The row cache](row-cache.md)
 - [Dead rows, and whose expiry time a field has](dead-rows.md)
 - [Flushes and compactions against requests](pacing.md)

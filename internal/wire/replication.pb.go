@@ -728,8 +728,10 @@ type Command struct {
 	Feeds *FeedSettings `protobuf:"bytes,400,opt,name=feeds,proto3" json:"feeds,omitempty"`
 	// Deletes the change records of the hours below this one. It needs entry version 5.
 	FirstKeptChangeHour uint32 `protobuf:"varint,401,opt,name=first_kept_change_hour,json=firstKeptChangeHour,proto3" json:"first_kept_change_hour,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Deletes the change records up to this version. It needs entry version 5.
+	LastExpiredChangeVersion uint64 `protobuf:"varint,450,opt,name=last_expired_change_version,json=lastExpiredChangeVersion,proto3" json:"last_expired_change_version,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -842,6 +844,13 @@ func (x *Command) GetFeeds() *FeedSettings {
 func (x *Command) GetFirstKeptChangeHour() uint32 {
 	if x != nil {
 		return x.FirstKeptChangeHour
+	}
+	return 0
+}
+
+func (x *Command) GetLastExpiredChangeVersion() uint64 {
+	if x != nil {
+		return x.LastExpiredChangeVersion
 	}
 	return 0
 }
@@ -1040,8 +1049,10 @@ type Heartbeat struct {
 	Throughput   uint32 `protobuf:"varint,531,opt,name=throughput,proto3" json:"throughput,omitempty"`
 	// As in NodeReport.
 	ReleasedFraction float32 `protobuf:"fixed32,532,opt,name=released_fraction,json=releasedFraction,proto3" json:"released_fraction,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sender is offered no more than usual.
+	DemandSteady  bool `protobuf:"varint,533,opt,name=demand_steady,json=demandSteady,proto3" json:"demand_steady,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -1303,6 +1314,13 @@ func (x *Heartbeat) GetReleasedFraction() float32 {
 		return x.ReleasedFraction
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetDemandSteady() bool {
+	if x != nil {
+		return x.DemandSteady
+	}
+	return false
 }
 
 // A Raft heartbeat that needs no response, for a follower that has acknowledged commit_index.
@@ -2248,7 +2266,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x12/\n" +
-	"\x05floor\x18\x04 \x01(\v2\x19.kvgate.v1.MinLogPositionR\x05floor\"\x9d\x04\n" +
+	"\x05floor\x18\x04 \x01(\v2\x19.kvgate.v1.MinLogPositionR\x05floor\"\xdd\x04\n" +
 	"\aCommand\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12.\n" +
 	"\brequests\x18\x03 \x03(\v2\x12.kvgate.v1.RequestR\brequests\x12)\n" +
@@ -2262,7 +2280,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\x12dropped_namespaces\x18\xa0\x01 \x01(\v2\x17.kvgate.v1.NamespaceSetR\x11droppedNamespaces\x12/\n" +
 	"\x13unused_hash_headers\x18\xe8\x02 \x03(\fR\x11unusedHashHeaders\x12.\n" +
 	"\x05feeds\x18\x90\x03 \x01(\v2\x17.kvgate.v1.FeedSettingsR\x05feeds\x124\n" +
-	"\x16first_kept_change_hour\x18\x91\x03 \x01(\rR\x13firstKeptChangeHour\"\xad\x01\n" +
+	"\x16first_kept_change_hour\x18\x91\x03 \x01(\rR\x13firstKeptChangeHour\x12>\n" +
+	"\x1blast_expired_change_version\x18\xc2\x03 \x01(\x04R\x18lastExpiredChangeVersion\"\xad\x01\n" +
 	"\x13ConfigurationChange\x122\n" +
 	"\x15expected_config_index\x18\x02 \x01(\x04R\x13expectedConfigIndex\x120\n" +
 	"\x05shard\x18\x03 \x01(\v2\x1a.kvgate.v1.ShardDescriptorR\x05shard\x120\n" +
@@ -2274,8 +2293,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"fromNodeId\x12)\n" +
 	"\x10from_incarnation\x18\x03 \x01(\x06R\x0ffromIncarnation\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\xe3\n" +
-	"\n" +
+	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\x89\v\n" +
 	"\tHeartbeat\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x122\n" +
@@ -2316,7 +2334,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\n" +
 	"throughput\x18\x93\x04 \x01(\rR\n" +
 	"throughput\x12,\n" +
-	"\x11released_fraction\x18\x94\x04 \x01(\x02R\x10releasedFraction\"\xde\x01\n" +
+	"\x11released_fraction\x18\x94\x04 \x01(\x02R\x10releasedFraction\x12$\n" +
+	"\rdemand_steady\x18\x95\x04 \x01(\bR\fdemandSteady\"\xde\x01\n" +
 	"\fCommitNotice\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +

@@ -247,6 +247,7 @@ func (m *Command) CloneVT() *Command {
 	r.DroppedNamespaces = m.DroppedNamespaces.CloneVT()
 	r.Feeds = m.Feeds.CloneVT()
 	r.FirstKeptChangeHour = m.FirstKeptChangeHour
+	r.LastExpiredChangeVersion = m.LastExpiredChangeVersion
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -349,6 +350,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.QueueDelayUs = m.QueueDelayUs
 	r.Throughput = m.Throughput
 	r.ReleasedFraction = m.ReleasedFraction
+	r.DemandSteady = m.DemandSteady
 	if rhs := m.MovedNodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -1036,6 +1038,9 @@ func (this *Command) EqualVT(that *Command) bool {
 	if this.FirstKeptChangeHour != that.FirstKeptChangeHour {
 		return false
 	}
+	if this.LastExpiredChangeVersion != that.LastExpiredChangeVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1230,6 +1235,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.ReleasedFraction != that.ReleasedFraction {
+		return false
+	}
+	if this.DemandSteady != that.DemandSteady {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2301,6 +2309,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastExpiredChangeVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastExpiredChangeVersion))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.FirstKeptChangeHour != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstKeptChangeHour))
 		i--
@@ -2547,6 +2562,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DemandSteady {
+		i--
+		if m.DemandSteady {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.ReleasedFraction != 0 {
 		i -= 4
@@ -3959,6 +3986,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.FirstKeptChangeHour != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstKeptChangeHour))
 	}
+	if m.LastExpiredChangeVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastExpiredChangeVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4119,6 +4149,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.ReleasedFraction != 0 {
 		n += 6
+	}
+	if m.DemandSteady {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6385,6 +6418,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 450:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastExpiredChangeVersion", wireType)
+			}
+			m.LastExpiredChangeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastExpiredChangeVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7364,6 +7416,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.ReleasedFraction = float32(math.Float32frombits(v))
+		case 533:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DemandSteady", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DemandSteady = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11441,6 +11513,25 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 450:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastExpiredChangeVersion", wireType)
+			}
+			m.LastExpiredChangeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastExpiredChangeVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12428,6 +12519,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.ReleasedFraction = float32(math.Float32frombits(v))
+		case 533:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DemandSteady", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DemandSteady = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
