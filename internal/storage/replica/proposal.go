@@ -16,6 +16,7 @@ import (
 
 // maxInFlightProposals makes writes that arrive during replication share the next entry. An entry
 // costs far more than a write in it, but a limit of two delays writes at a moderate load (journal/hand-offs.md).
+// An overlapBudget lowers it at a high rate.
 const maxInFlightProposals = 4
 
 // refusalRetryAfter is the hint for a write that leaves the queue without being proposed.
@@ -62,6 +63,7 @@ type proposalState struct {
 	change *pendingChange
 	// entryVersion is the highest one that this leadership has proposed.
 	entryVersion uint32
+	overlaps     overlapBudget
 }
 
 // proposal is one command of this leader.
@@ -132,6 +134,9 @@ func (r *Replica) proposeQueued() {
 // proposeWhole proposes the writes that need no fragments.
 func (r *Replica) proposeWhole(current *Leadership) {
 	for len(r.proposals.queued) > 0 && len(r.proposals.inFlight) < maxInFlightProposals && r.canPropose() {
+		if len(r.proposals.inFlight) > 0 && !r.proposals.overlaps.admitProposal(r.now, r.proposals.queued) {
+			return
+		}
 		if next := r.dequeueProposal(current, &r.proposals.queued); len(next.writes) > 0 {
 			r.propose(current, next)
 		}
