@@ -54,7 +54,7 @@ A follower now reads for several entries at once after 10 ms, and applies only w
 
 These still read while applying: a Redis command beyond the first rows of its partition, an append's search for the last row, and a follower that must apply at once, as for a quorum read or with 256 KiB waiting.
 
-## The capacity of `cold`: no gain
+## The capacity of `cold`: no gain at first
 
 `capacity-cold` with 24,000 users, 2 GB a node, a cache of 256 MiB and four CPUs per storage node, on 32 idle vCPUs with under 2 s of steal time per run. Each result had to hold for 15 s.
 The candidate had everything above, and the index blocks, but not the read-ahead below.
@@ -64,7 +64,7 @@ The candidate had everything above, and the index blocks, but not the read-ahead
 | beb1449a | 1,176, 1,045, 818 | 23 to 31% | 30 to 37% | 8 to 11% | 11 to 14% |
 | Candidate | 929, under 920, 1,247 | 22 to 33% | 28 to 37% | 6 to 8% | 10 to 12% |
 
-The shares are of one storage node's CPU time, which was 2.3 to 2.9 of its four CPUs. **The target of 1.5 times is missed**, and the profile shows that reads cannot give it: removing them entirely would save a tenth.
+The shares are of one storage node's CPU time, which was 2.3 to 2.9 of its four CPUs. The profile seemed to show that reads could not give the target of 1.5 times: removing them entirely would save a tenth.
 At this ratio of cache to data the filters fit anyway. The same rate passed and failed in turn, with level 0 at 4 to 9 sublevels, so what ends a search is probably the phases of compaction. What remains is their cost, and that of frames.
 
 Five variants then alternated every 6 s on one local cluster, at 150 actions/s. Each has 12 to 20 one-second intervals.
@@ -77,4 +77,37 @@ Five variants then alternated every 6 s on one local cluster, at 150 actions/s. 
 | That too, and compactions that always yield | 22 | 36 | 0.53 |
 | 256 KiB, without the scans' filter | 23 | 35 | 0.52 |
 
-A paced compaction uses a window of 16 MiB so slowly that much of it is evicted first. Dropping the tables every 250 ms exaggerates that. The capacity was not measured again with the smaller window.
+A paced compaction uses a window of 16 MiB so slowly that much of it is evicted first. Dropping the tables every 250 ms exaggerates that.
+
+## Workers that wait for the disk
+
+**The wrong guess was that CPU time ended the search.** A CPU profile has no waits, and a third of the CPUs was idle. A node had four request workers, and once all waited for the disk, every request
+queued behind them, also writes and cached reads. The local run above had too little load to fill them.
+
+These variants alternated on one cluster on the quiet machine: 20,000 users, a cache of 256 MiB, four CPUs per storage node, 8 to 10 s each, and 3 s of steal time in all. A node made about 4,400 reads a second that waited for the disk, of 0.3 ms each.
+
+| At 1,500 actions/s | p50, p99, ms | Mean wait for a worker, ms | CPUs per node | Log sync, ms |
+| --- | --- | --- | --- | --- |
+| 4 workers | 47, 139 | 3.9 | 3.0 | 0.7 |
+| 16 workers | 30, 78 | 1.1 | 3.1 | 0.7 |
+| 16, and a read that misses the page cache gives up its scheduler slot at once | 28, 65; 30, 68 | 0.9 | 3.2 | 0.6 to 0.7 |
+| 16, and 18 scheduler slots instead of 6 | 27, 58 | 0.7 | 3.5 | 0.7 |
+| The third row, with only the last level compressed | 31, 68; 31, 65; 33, 79 | 0.8 to 0.9 | 3.2 | 0.8 to 0.9 |
+
+- **Workers.** A fixed pool of 16 would move the queue of an overload from the workers, where admission control measures it, into the scheduler. So a node starts one spare worker per read in progress, and only while requests are queued.
+  The first version looked only when a request was queued. One that arrived just before the workers blocked then waited for them, so the start of a read looks too. Two workers that wait for the same block still count as one read.
+- **Scheduler slots.** A blocked read keeps its slot for up to 2 ms. Releasing it needs the runtime's private `entersyscallblock`, and more slots hide a lack of CPU from admission control and give the garbage collector more threads. Neither was kept.
+- **Compression.** Leaving the upper levels uncompressed took MinLZ from 11% to 5% of the profile, and the larger reads and writes took as much. Only level 0 is now uncompressed, which gains 4.5% on `chat` in memory.
+  Pebble can move a table down without rewriting it, but every flush has a shard's state, so its tables overlap and are rewritten.
+
+Three alternating pairs followed, with 16,000 users, confirmations of 12 s and 0.3 to 3 s of steal time. The candidate also had other work on the cost of a call, so the gain is not that of the workers alone.
+
+| | Capacity, actions/s | Server µs per call at that rate |
+| --- | --- | --- |
+| beb1449a | 484, 930, 818 | 49, 36, 36 |
+| Candidate | 1,162, 1,351, 1,453 | 32, 28, 27 |
+
+The medians differ by 1.65 times, and the candidate's worst run is 1.25 times the release's best. The same rate still passes and fails with the phase of the compactions.
+
+At the first rate that it tried to confirm, a node of the candidate used 2.5 to 2.6 CPUs: 21 to 29% for the event loops, 23 to 28% for compactions, 9 to 12% for the reads before applying, 5 to 9% for the reads of requests, and 5 to 8% for applying.
+So the next step is probably the scheduler slots, and then the followers' reads of rows that the leader has already read.

@@ -119,7 +119,42 @@ Three alternating pairs with 18,000 users (2.3 GB, and 2.5 GB on beb1449a), 500 
 
 **Both targets are missed, and under load two of three runs were slower than beb1449a.** In those, one or both senders stayed at the minimum rate while latency was normal. The cause was not
 recorded. The likely one is the backlog of compactions from the load, which still counts beside requests, and which paced compactions clear slowly. beb1449a has the same rule, but its idle
-rebuild took 10 s longer, in which its backlog ended. The next step is to log the cause, and to let a backlog count only while it grows, since the idle CPUs already bound the rate.
+rebuild took 10 s longer, in which its backlog ended.
+
+## Two ways to stay at the minimum rate
+
+A log of each window's signals showed two causes.
+
+| Cause | Evidence | Rule now |
+| --- | --- | --- |
+| A backlog of compactions that a load has left | It outlasted the load. `sim.TestSnapshotIgnoresBacklogThatLimitsNoWrites` took exactly the time of the minimum rate | Compactions count only while the writes have lifted their budget. A paced compaction would gain nothing from a slower snapshot |
+| The receiver's baseline came from its first few requests | Once it led shards, the log had it elevated for 11 windows. The baseline could rise by 5% per window | A latency that lasts for 2 s at the minimum rate is the new baseline. A much lower one counts at any rate |
+
+Letting a backlog count while it grows was the first idea. But level 0 grows for most of each cycle, whatever the snapshots do.
+
+The quiet machine then ran these in turn on one cluster: 18,000 users, 500 actions/s, 4 vCPUs per storage node, a baseline of 5 s and 0.6 s of steal time. Each row is one run.
+
+| Variant | MB/s | p99 before, during and after, ms | Ratio |
+| --- | --- | --- | --- |
+| 56 MiB/s per idle CPU | 170 | 16.9, 18.8, 17.3 | 1.11 |
+| **96 MiB/s per idle CPU** | 246 | 16.9, 19.1, 16.0 | 1.13 |
+| That, without the signal of the latency | 230 | 15.9, 21.4, 20.4 | 1.34 |
+| Idle, twice | 683, 655 | | |
+| Idle, with a receiver that never yields its CPU, twice | 753, 715 | | |
+
+The last row under load was not faster, so the signal did nothing in the second either, and their ratios show the noise: p99 stayed high after that rebuild too.
+In the first row, two single slow windows of the receiver each halved the senders' rate for 4 s. The signal now needs two in a row. That change came after these runs.
+
+The idle rate was 520 MB/s on the earlier quiet machine with the same receiver, so this host is faster: 5.2 to 5.5 CPU-s per GB against 7.4. Not yielding gains a tenth, but only where the node has nothing else to do.
+A receiver without requests of its own still acknowledges appends and validates reads, so it was not kept.
+
+## Interruptions and priorities, on real processes
+
+A proxy limited each connection to an emptied node to 25 MB/s. It broke all of them twice for 2 s, and the node was then paused for 3 s. The senders counted 13 snapshots and 1,026 MB, which is the size of the data, so nothing was sent twice.
+The status estimated 21, 14 and 5 s when 21, 17 and 4 s remained. Its first estimates, before the interruptions, were 16 s for 27.
+
+On nine nodes behind links of 0.5 MB/s, a node was killed and removed during the drain of another. Six of the 12 repairs started within 4 s, and the last ended after 65 s, when the drain had moved 7 of its 19 replicas.
+Such a link is slower than the minimum rate, so the moves kept their share of it, and the estimates were up to twice too short.
 
 ## The limit, and why no table files are sent
 
@@ -145,6 +180,9 @@ Table files would remove the compression, the blocks and the checks, and leave a
 - The files hold expired and purged rows, which an erasure would then have to follow to the new replica.
 
 A node with 8 CPUs has twice the limit without any of that.
+
+The sender could instead build the tables. The receiver would have to decompress and check them, or a faulty sender could overwrite another shard. By the profile that halves the receiver's cost and adds 70% to the sender's.
+It would help eight senders with one receiver, and slow the repair of a lost node, which has as many of each. MinLZ 1.3.3 compresses no faster: 311 to 400 MB/s against 354 to 386.
 
 ## Repairs before moves
 
