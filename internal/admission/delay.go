@@ -180,5 +180,7 @@ func (d *delayMeter) isStanding(elapsed, maxStandingTime time.Duration, limit fl
 func (d *delayMeter) isConstant() bool {
 	mean := d.standingDelay.get()
 	variance := d.standingSquare.get() - mean*mean
-	return d.standingFor > usualTimeConstant/2 && variance <= maxConstantVariation*maxConstantVariation*mean*mean
+	// A queue wanders by the same amount whatever its length, so a long one would look constant relative to its mean.
+	maxDeviation := maxConstantVariation * min(mean, maxLimitRatio*minDelayLimit.Seconds())
+	return d.standingFor > usualTimeConstant/2 && variance <= maxDeviation*maxDeviation
 }
