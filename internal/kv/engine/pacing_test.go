@@ -111,3 +111,13 @@ func TestCompactionsAreSaturatedOnlyWhileWritesContinue(t *testing.T) {
 		test.writeRates = append(test.writeRates, pacedMemTableBytes/4)
 	}
 }
+
+func TestSleepingFlushWakesWhenMemTablesAccumulate(t *testing.T) {
+	const delay = time.Millisecond
+	test := pacingCase{category: flushWriteCategory, writeRates: []int{0}, configure: func(p *pacer) {
+		time.AfterFunc(delay, func() { p.pressure.publishStatus(&pressureStatus{memTableCount: pressureMemTableCount}) })
+	}}
+	if duration := test.measureJobDuration(t); duration != delay {
+		t.Errorf("duration=%s, expected %s", duration, delay)
+	}
+}
