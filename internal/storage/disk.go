@@ -212,6 +212,12 @@ func (n *Node) canFit(sizeBytes int) bool {
 	return n.estimateFreeBytes() >= diskBytesPerLogByte*int64(sizeBytes) && n.log.PendingBytes() < maxPendingLogBytes
 }
 
+// hasReplicationSpace asks the file system if the disk is full. A compaction can then take what the last sample had left,
+// and a follower that catches up would write its log into space that is gone.
 func (n *Node) hasReplicationSpace() bool {
-	return n.estimateFreeBytes() >= n.disk.getBudget().getReplicationFloorBytes()
+	freeBytes := n.estimateFreeBytes()
+	if n.isDiskFull() {
+		freeBytes = min(freeBytes, n.readFreeBytes()-diskBytesPerLogByte*n.log.PendingBytes())
+	}
+	return freeBytes >= n.disk.getBudget().getReplicationFloorBytes()
 }

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/raftlog"
 	"github.com/kiwave/kvgate/internal/storage/peer"
@@ -68,11 +69,16 @@ func (r *Replica) sendReplacementSnapshot(remote *peer.Peer, followerID uint64) 
 	r.leading.isReplacing = true
 	term := r.status.GetTerm()
 	r.config.Scope.Spawn(func() {
-		if err := r.sendSnapshot(remote, followerID, term); err != nil {
-			r.logger.Debug("replacement snapshot failed", "follower_replica_id", followerID, "error", err)
+		// The output of a compaction makes a full disk critical for a moment. A second copy of the shard would then only take its reserve.
+		const delay = ReplacementSnapshotInterval / 5
+		if r.config.Scope.Sleep(delay) && remote.GetState().Health.Space >= health.SpaceCritical {
+			if err := r.sendSnapshot(remote, followerID, term); err != nil {
+				r.logger.Debug("replacement snapshot failed", "follower_replica_id", followerID, "error", err)
+			}
 		}
 		r.enqueueTask(func() {
-			r.leading.isReplacing, r.leading.nextReplacementAt = false, r.now+ReplacementSnapshotInterval
+			r.leading.isReplacing = false
+			r.leading.nextReplacementAt = r.now + ReplacementSnapshotInterval - delay
 		})
 	})
 }
