@@ -125,6 +125,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [A revocation holds for gateways that the command cannot wait for](revocation-fails-closed.md)
 - [Observability](observability.md)
 - [Usage by tenant and namespace](tenant-usage.md)
+- [One figure for headroom, and an autoscaler](utilization.md)
 - [Packaging and rolling updates](packaging.md)
 - [Reopening a local cluster after one disk is wiped](local-cluster.md)
 

@@ -259,6 +259,7 @@ func newGatewayCommand() *cobra.Command {
 			}
 			return flags.runServer(command, func(logger *slog.Logger) (server, error) {
 				runtimetuning.TuneGateway()
+				config.ReadCPUTime = runtimetuning.ReadProcessCPUTime
 				config.Logger = logger
 				config.Registerer, config.Tracer = flags.instrumentation.registry, flags.instrumentation.traces.Tracer()
 				return startGateway(command.Context(), config)

@@ -197,3 +197,8 @@ func (g *Gateway) countFirstRequest(tenant string, response *wire.Response) {
 	}
 	g.telemetry.RecordActions(tenant, 1, refusedCount)
 }
+
+// GetAdmissionUtilization returns admission.Controller.GetUtilization, which ignores the shedding that storage nodes ask for.
+func (g *Gateway) GetAdmissionUtilization(now time.Time) float64 {
+	return g.admission.GetUtilization(now)
+}

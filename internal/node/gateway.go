@@ -17,6 +17,7 @@ import (
 	"github.com/kiwave/kvgate/internal/httpapi"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/transport/eventloop"
+	"github.com/kiwave/kvgate/internal/utilization"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -45,6 +46,8 @@ type GatewayConfig struct {
 	MaxConnectionRequests int
 	// HTTP tunes the HTTP API. StartGateway sets its Logger, Fleet and Limiter.
 	HTTP httpapi.Options
+	// ReadCPUTime returns the CPU time of the process so far. Without it, the gateway exports no utilization.
+	ReadCPUTime func() time.Duration
 }
 
 // Gateway is a running gateway process.
@@ -116,7 +119,11 @@ func (g *Gateway) start(config GatewayConfig) error {
 		listener = addTLS(listener, g.credentials.NewServerTLS(), fdlimit.HTTPPortAndWaits, g.httpServer.GetHandshakeScheduler())
 		g.startServing(g.httpServer.Serve, listener)
 	}
-	return g.startAdmin(config.AdminAddress, admin.Config{CheckReady: g.checkReady, FetchStatus: g.fetchStatus, Gatherer: gatherer})
+	err = g.startAdmin(config.AdminAddress, admin.Config{CheckReady: g.checkReady, FetchStatus: g.fetchStatus, Gatherer: gatherer})
+	g.startUtilizationMeter(config.Registerer, utilization.Sources{
+		ReadCPUTime: config.ReadCPUTime, GetAdmissionUtilization: g.gateway.GetAdmissionUtilization,
+	})
+	return err
 }
 
 func (g *Gateway) authenticateToken(token string, now time.Time) (*wire.Grant, *wire.Result) {

@@ -16,6 +16,7 @@ import (
 	"github.com/kiwave/kvgate/internal/storage"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/transport/eventloop"
+	"github.com/kiwave/kvgate/internal/utilization"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -84,6 +85,9 @@ func StartStorage(config StorageConfig) (*Storage, error) {
 		s.finish()
 		return nil, err
 	}
+	s.startUtilizationMeter(s.registerer.Registerer, utilization.Sources{
+		ReadCPUTime: config.ReadCPUTime, CPUCount: config.CPUCount, GetAdmissionUtilization: s.getAdmissionUtilization,
+	})
 	s.goroutines.Go(s.superviseInstance)
 	s.goroutines.Go(func() { s.checkPeerReleases(s.lifetime) })
 	return s, nil
@@ -100,6 +104,13 @@ func (s *Storage) Node() *storage.Node {
 		return instance.node
 	}
 	return nil
+}
+
+func (s *Storage) getAdmissionUtilization(now time.Time) float64 {
+	if node := s.Node(); node != nil {
+		return node.GetAdmissionUtilization(now)
+	}
+	return 0
 }
 
 // Ready reports whether the node belongs to a cluster and none of its replicas is recovering.

@@ -166,3 +166,8 @@ func (m *metrics) unregister() {
 		m.registerer.Unregister(collector)
 	}
 }
+
+// GetAdmissionUtilization returns admission.Controller.GetUtilization.
+func (n *Node) GetAdmissionUtilization(now time.Time) float64 {
+	return n.admission.GetUtilization(now)
+}
