@@ -20,6 +20,8 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
+var errStateFileInUse = errors.New("another 'kvgate usage' is running with this --state-file")
+
 type usageJSON struct {
 	Since           time.Time             `json:"since"`
 	Until           time.Time             `json:"until"`
@@ -69,6 +71,15 @@ If any count may be missing, the report says INCOMPLETE and why, and the exit co
 }
 
 func (f *clientFlags) reportUsage(command *cobra.Command, statePath string) error {
+	if statePath != "" {
+		unlock, err := objectstore.LockFile(statePath, errStateFileInUse)
+		if errors.Is(err, errStateFileInUse) {
+			return exitError{err, exitConflict, "That run reports the calls."}
+		} else if err != nil {
+			return newUsageError("--state-file=%q: %w", statePath, err)
+		}
+		defer unlock()
+	}
 	previous, err := readUsageState(statePath)
 	if err != nil {
 		return err

@@ -173,13 +173,14 @@ func TestSecureCluster(t *testing.T) {
 // checkBinaryPorts tries every method, also those added later, with every caller. The expectations
 // are written out here, independently of the server's table.
 func checkBinaryPorts(t *testing.T, c *secureCluster, callers map[string]credential) {
-	const data, observe = "EXECUTE PROBE WATCH_GATEWAYS READ_CHANGES ", "CLUSTER_STATUS TELEMETRY "
+	const data, observe = "EXECUTE PROBE WATCH_GATEWAYS READ_CHANGES ", "CLUSTER_STATUS TELEMETRY READ_USAGE "
 	const control = "WATCH_CLUSTER_STATE NODE_REPORT PUSH_CLUSTER_STATE SHARD_ADMIN "
 	for address, allowed := range map[string]map[string]string{
 		c.gateway.Address: {"token": data, "other token": data, "admin": data + observe + "WATCH_CLUSTER_STATE PUSH_CLUSTER_STATE", "monitor": observe + "PROBE"},
 		c.storage.Address: {
 			"storage": control + "EXECUTE CLUSTER_STATUS JOIN HEARTBEAT PEER_BATCH CONFIRM_TERMS SNAPSHOT PUSH_CLUSTER_DELTA RELAY CACHE_LOG",
-			"gateway": "EXECUTE CLUSTER_STATUS WATCH_GATEWAYS WATCH_CLUSTER_STATE WATCH_LEADERSHIP PROBE_STORAGE WAIT_FOR_CHANGE EXCHANGE_USAGE",
+			"gateway": "EXECUTE CLUSTER_STATUS WATCH_GATEWAYS WATCH_CLUSTER_STATE WATCH_LEADERSHIP PROBE_STORAGE WAIT_FOR_CHANGE " +
+				"EXCHANGE_USAGE ARCHIVE_USAGE",
 			"admin":   control + observe + "BOOTSTRAP CLUSTER_ADMIN OPEN_RANGE READ_RANGE RESTORE READ_CHANGE_LOG",
 			"monitor": observe,
 		},

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/backup/objectstore"
 )
 
 func TestUsageOfASecureCluster(t *testing.T) {
@@ -41,6 +42,13 @@ func TestUsageOfASecureCluster(t *testing.T) {
 		!strings.Contains(strings.Join(report.TenantGaps, ""), c.gateway.Address) {
 		t.Errorf("output=%s and error=%v, expected exit code 7, no new calls, and a gap that names the killed gateway", output, err)
 	}
+
+	unlock, err := objectstore.LockFile(statePath, os.ErrExist)
+	requireNoError(t, err)
+	if output, err := c.runCommand("", "usage", "--state-file", statePath); err == nil || !strings.Contains(output, "another 'kvgate usage'") {
+		t.Errorf("output=%s, expected a refusal while another run has the state file", output)
+	}
+	unlock()
 
 	requireNoError(t, os.WriteFile(statePath, []byte("my notes"), 0o600))
 	if output, err := c.runCommand("", "usage", "--state-file", statePath); err == nil || !strings.Contains(output, statePath) ||

@@ -13,6 +13,9 @@ import (
 	"github.com/google/renameio/v2"
 )
 
+// ErrCheckpointInUse means that another process, which may be suspended, holds the checkpoint.
+var ErrCheckpointInUse = errors.New("another import-redis is running with this checkpoint")
+
 // firstCursor starts a SCAN, and is returned with its last page.
 const firstCursor = "0"
 

@@ -26,6 +26,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/backup/compare"
+	"github.com/kiwave/kvgate/internal/backup/objectstore"
 	"github.com/kiwave/kvgate/internal/redis/rediscmd"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -86,7 +87,7 @@ type importer struct {
 // if there is one, and removes it once the scan is complete.
 func Import(ctx context.Context, sender backup.Sender, options Options, progress *backup.Progress) (Result, error) {
 	i := &importer{Options: options, sender: sender, progress: progress}
-	unlock, err := lockCheckpoint(options.CheckpointPath)
+	unlock, err := objectstore.LockFile(options.CheckpointPath, ErrCheckpointInUse)
 	if err != nil {
 		return Result{}, err
 	}

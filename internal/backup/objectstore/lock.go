@@ -1,4 +1,4 @@
-package redisimport
+package objectstore
 
 import (
 	"errors"
@@ -7,20 +7,18 @@ import (
 	"syscall"
 )
 
-// ErrCheckpointInUse means that another process, which may be suspended, holds the checkpoint.
-var ErrCheckpointInUse = errors.New("another import-redis is running with this checkpoint")
-
-// lockCheckpoint locks a file beside the checkpoint, because each save replaces the checkpoint itself.
-func lockCheckpoint(checkpointPath string) (unlock func(), err error) {
-	path := checkpointPath + ".lock"
+// LockFile locks a file beside filePath, because each save replaces filePath itself. Its error matches errInUse if another
+// process, which may be suspended, has the lock.
+func LockFile(filePath string, errInUse error) (unlock func(), err error) {
+	path := filePath + ".lock"
 	for {
 		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 		if err != nil {
-			return nil, fmt.Errorf("save checkpoint %s: %w", checkpointPath, err)
+			return nil, fmt.Errorf("save %s: %w", filePath, err)
 		}
 		err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 		if errors.Is(err, syscall.EWOULDBLOCK) {
-			err = ErrCheckpointInUse
+			err = errInUse
 		}
 		locked, statErr := file.Stat()
 		if err = errors.Join(err, statErr); err != nil {
