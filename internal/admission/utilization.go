@@ -20,7 +20,9 @@ func (c *Controller) GetUtilization(now time.Time) float64 {
 		return 0
 	}
 	// A distant disk or network has a long delay without any load.
-	getAddedDelay := func(resource Resource) float64 { return max(c.delays[resource].recent.get()-c.delays[resource].usual.get(), 0) }
+	getAddedDelay := func(resource Resource) float64 {
+		return max(c.delays[resource].recent.get()-c.delays[resource].usual.get(), 0)
+	}
 	utilization, ownDelay := c.debtRatio, 0.0
 	for _, resource := range [...]Resource{Queue, Reads, Writes} {
 		ownDelay = max(ownDelay, getAddedDelay(resource))
