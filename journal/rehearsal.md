@@ -55,7 +55,7 @@ The p50 was back at its baseline 2 s after the burst. But no event was followed 
 ### What it found
 
 - **The slowest storage machine set everyone's admission.** At any time two or three of them lost 40 to 60% of their CPU time to the host, and which ones changed every 10 to 60 s. Nodes were
-  evicted as slow 17 times in the drill, and before an eviction the node usually shed for 1 to 14 s. [local-shedding.md](local-shedding.md) and [lagging-nodes.md](lagging-nodes.md) have the fixes.
+  evicted as slow 17 times in the drill, and before an eviction the node usually shed for 1 to 14 s. [local-shedding.md](local-shedding.md) has the fix, and [lagging-nodes.md](lagging-nodes.md) one that failed.
 - **Storage, not the gateways, is now the bottleneck,** and much of its cost is fixed. At 335 actions/s its machines were 43% busy, with 15,000 probe and 10,000 heartbeat frames a second and the shared writes.
 - **Clients that start under one action a second** sent half as many probes as requests, and caused 550 to 875 TLS handshakes a second.
 - **Nearly every cache read that missed** found no entry at all. Few were invalidated.
@@ -97,6 +97,24 @@ so sheds all actions alike for a second. A node now does that only if most of it
 
 One attempt was wasted because `--start` was 8 s away and the preload needs 11.
 
-## Third run
+## Third run: commit e16a622a
 
 One question remains: what does the release of leaderships gain by itself on these machines, where it also concentrates the load on fewer nodes? Only alternating runs on the same machines can tell.
+
+[It lost all three rounds](lagging-nodes.md#on-machines), and was removed. Without it, these are the figures of the build that remains, at 1,340 actions/s for 50 s. That is the fleet's rate per storage node.
+
+| Run | Success | p50, ms | p99, ms | Data frames per action | Cache hit ratio | A shared write: p50, p99, ms | Concurrency ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 99.99% | 216 | 766 | 127 | 0.70 | 78, 422 | 1.10 |
+| 2 | 100% | 218 | 741 | 126 | 0.71 | 87, 416 | 1.12 |
+| 3 | 99.97% | 230 | 799 | 128 | 0.68 | 104, 436 | 1.10 |
+
+The first run's build refused 1.1% at that rate. So 2M calls/s need at most 480 of these server cores, and the target of 250 is not shown. The capacity and the faults were not measured again on this build.
+No answer was wrong in any of the six rounds.
+
+## For the whole fleet
+
+- Storage machines with 2 cores have 20% idle time at the fleet's rate, too little for a lost zone or for twice the rate. They need 3 or 4 cores.
+- One generator in ten loses half of its CPU time, and then sheds its own actions. Keep generators under a third busy.
+- A generator's result is about 0.55 MB here, whatever the run's length. Fetch the results in groups.
+- The preload takes 11 s, so set `--start` at least 30 s ahead.

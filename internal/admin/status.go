@@ -64,8 +64,6 @@ type NodeStatus struct {
 	Condition string `json:"condition"`
 	// ExclusionCause is the fault for which a live node gets no replica, or one only as a repair's last resort.
 	ExclusionCause string `json:"exclusion_cause,omitempty"`
-	// ReleasedFraction is how many of its leaderships the node gives up for lack of CPU time.
-	ReleasedFraction float32 `json:"released_fraction,omitempty"`
 }
 
 // ShardProblem says why a shard is unavailable or under-replicated.
@@ -117,7 +115,7 @@ func NewStatus(status *wire.ClusterStatus) Status {
 			LeaderCount:    entry.LeaderCount,
 			DiskFreeBytes:  entry.DiskFreeBytes,
 			Condition:      condition,
-			ExclusionCause: entry.ExclusionCause, ReleasedFraction: entry.ReleasedFraction,
+			ExclusionCause: entry.ExclusionCause,
 		})
 	}
 	for _, gateway := range status.LostGateways {

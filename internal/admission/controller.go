@@ -153,11 +153,11 @@ func (c *Controller) GetDelay(now time.Time, resource Resource) time.Duration {
 	return c.delays[resource].getRecentDelay()
 }
 
-// GetThroughput returns the recent cost of requests per second, and whether no more is offered than usual.
-func (c *Controller) GetThroughput() (throughput float64, isDemandSteady bool) {
+// IsDemandSteady reports whether no more is offered than usual.
+func (c *Controller) IsDemandSteady() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.demand.throughput, !c.demand.isSurging() && c.flows.total.demand <= significantRatio*c.flows.total.usualDemand
+	return !c.demand.isSurging() && c.flows.total.demand <= significantRatio*c.flows.total.usualDemand
 }
 
 // LastSheddingAt returns when a flow last had a level above 0, or the zero time.

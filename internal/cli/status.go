@@ -188,9 +188,6 @@ func formatConditions(text *strings.Builder, nodes []admin.NodeStatus) {
 	for _, node := range nodes {
 		if explanation, found := conditionTexts[node.Condition]; found {
 			fmt.Fprintf(text, "\nNode %s gives up its leaderships (%s): %s", admin.QuoteIfNeeded(node.Name), node.Condition, explanation)
-		} else if node.ReleasedFraction > 0 {
-			fmt.Fprintf(text, "\nNode %s gives up %.0f%% of its leaderships: its requests wait for a CPU, and its peers' do not; check for other programs and steal time",
-				admin.QuoteIfNeeded(node.Name), 100*node.ReleasedFraction)
 		}
 		if node.ExclusionCause != "" {
 			fmt.Fprintf(text, "\nNode %s gets no new replicas: %s", admin.QuoteIfNeeded(node.Name), node.ExclusionCause)

@@ -32,8 +32,7 @@ type Sample struct {
 	SyncAge, ReadAge, BlockedAge time.Duration
 	// QueueDelay is the recent wait of a request, and SheddingAge the time since one was last refused.
 	QueueDelay, SheddingAge time.Duration
-	// Throughput is the recent cost of requests per second. IsDemandSteady means that no more is offered than usual.
-	Throughput     float64
+	// IsDemandSteady means that no more requests are offered than usual.
 	IsDemandSteady bool
 	// HasQueuedRequests means that a request waits for a worker now. QueueDelay shows that only afterwards.
 	HasQueuedRequests bool
@@ -64,13 +63,8 @@ type Status struct {
 	// IsOverloaded means that the node recently shed load or was starved of CPU. IsSaturated means that it
 	// shed load with its CPUs in use.
 	IsOverloaded, IsSaturated bool
-	// QueueDelay and Throughput are moving averages of those in Sample.
-	QueueDelay time.Duration
-	Throughput float64
 	// IsDemandSteady is that of Sample. ArePeersSteady means that it holds for most peers, and heartbeats omit it.
 	IsDemandSteady, ArePeersSteady bool
-	// ReleasedFraction is how many of its leaderships the node gives up because it lags. It takes no new ones unless that is 0.
-	ReleasedFraction float64
 	// SlowSyncPercent is the part of recent time for which an fsync had been running too long.
 	SlowSyncPercent uint32
 	// PeakBlockedTime is a decaying maximum of the time for which an operation has been blocked.
@@ -108,7 +102,6 @@ type Monitor struct {
 	config      Config
 	status      Status
 	disk, links eviction
-	lag         lagDetector
 	peers       map[uint64]*peerRecord
 
 	tickAt, cpuTime, blockedTime, readTime time.Duration
@@ -135,7 +128,8 @@ func (m *Monitor) UpdateStatus(now time.Duration, sample Sample, peers []Peer) S
 	m.observeStall(now, sample, isStarved, peers)
 	m.observeDisk(now, sample, m.observeReads(sample, isStarved, peers), peers)
 	m.observeLinks(now, peers)
-	m.observeLag(now, sample, peers)
+	m.status.IsDemandSteady = sample.IsDemandSteady
+	m.status.ArePeersSteady = holdsForMost(peers, func(peer Status) bool { return peer.IsDemandSteady })
 	m.status.Condition = max(m.disk.condition, m.links.condition)
 	for _, peer := range peers {
 		if peer.isRecent() {

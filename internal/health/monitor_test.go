@@ -258,3 +258,14 @@ func TestTransfersEndAndEvictAtMostOneVoter(t *testing.T) {
 		}
 	}
 }
+
+func TestPeersAreSteadyIfMostAre(t *testing.T) {
+	f := newMonitorFixture(t)
+	for index, expected := range []bool{false, true} {
+		f.peers[index].Status.IsDemandSteady = true
+		f.advanceBy(testTickInterval)
+		if f.status.ArePeersSteady != expected {
+			t.Errorf("ArePeersSteady=%t with %d of 2 steady peers, expected %t", !expected, index+1, expected)
+		}
+	}
+}

@@ -72,11 +72,8 @@ func (p *planner) relayLeader(shards []*shardPlan) {
 // acceptsBalancing reports whether a transfer that is not urgent may end at the node. Writes wait during a
 // transfer, and the backlogs of a node's other shards can occupy all its workers for seconds.
 func (n *nodePlan) acceptsBalancing() bool {
-	return n.isStable && !n.isCatchingUp && !n.isLagging()
+	return n.isStable && !n.isCatchingUp
 }
-
-// isLagging reports whether the node gives up some leaderships by itself, for lack of CPU time.
-func (n *nodePlan) isLagging() bool { return n.Report.GetReleasedFraction() > 0 }
 
 // canLead requires that the voter has applied its own promotion. It would otherwise ignore the transfer, and
 // writes would wait for the timeout. A voter behind a cut link only succeeds a leader that cannot stay.
@@ -128,7 +125,7 @@ func (p *planner) chooseLeader(shard *shardPlan) *ReplicaView {
 		if voter == shard.Leader || !p.canLead(shard, voter) {
 			continue
 		}
-		cost := [2]int{toInt(!node.isStable) + toInt(!node.isHealthy()) + toInt(node.isLagging()), node.leaderCount}
+		cost := [2]int{toInt(!node.isStable) + toInt(!node.isHealthy()), node.leaderCount}
 		if best == nil || slices.Compare(cost[:], bestCost[:]) < 0 {
 			best, bestCost = voter, cost
 		}

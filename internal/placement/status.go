@@ -48,7 +48,6 @@ func SummarizeStatus(view *ClusterView) *wire.ClusterStatus {
 		status.Nodes = append(status.Nodes, &wire.NodeStatus{
 			Node: described, Live: node.IsLive(), DiskFreeBytes: node.Report.GetDiskFreeBytes(), Condition: node.condition,
 			DiskExhausted: node.Report.GetDiskExhausted(), ExclusionCause: node.describeExclusion(),
-			ReleasedFraction: node.Report.GetReleasedFraction(),
 		})
 		status.GatewayAddresses = append(status.GatewayAddresses, node.Report.GetGatewayAddresses()...)
 	}

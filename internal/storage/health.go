@@ -68,10 +68,6 @@ func (n *Node) advanceHealth() {
 		n.replicas.TickAll()
 		n.logger.Warn("node condition changed", "condition", status.Condition.Name())
 	}
-	if status.ReleasedFraction != previous.ReleasedFraction {
-		n.replicas.TickAll()
-		n.logger.Warn("the fraction of leaderships released for lack of CPU time changed", "fraction", status.ReleasedFraction)
-	}
 	for _, remote := range remotes {
 		n.publishAssessment(remote)
 	}
@@ -86,6 +82,7 @@ func (n *Node) sampleHealth(now time.Duration) health.Sample {
 		// Workers wait for flushes, which never finish on a full disk although the log may still work.
 		BlockedAge:        max(syncAge, n.replicas.CountBlockedTime(), n.store.StallAge()),
 		QueueDelay:        n.admission.GetDelay(wallTime, admission.Queue),
+		IsDemandSteady:    n.admission.IsDemandSteady(),
 		HasQueuedRequests: len(n.requests) > 0,
 		SheddingAge:       wallTime.Sub(n.admission.LastSheddingAt()),
 		Space:             n.getSpaceLevel(),
@@ -93,7 +90,6 @@ func (n *Node) sampleHealth(now time.Duration) health.Sample {
 		HasBacklog:        n.store.HasBacklog(),
 		GatewayCounts:     *n.gateways.observerCountsByZone.Load(),
 	}
-	sample.Throughput, sample.IsDemandSteady = n.admission.GetThroughput()
 	if n.config.ReadCPUTime != nil {
 		sample.CPUTime = n.config.ReadCPUTime() / time.Duration(n.config.CPUCount)
 	}
@@ -157,8 +153,7 @@ func (n *Node) addHealth(heartbeat *wire.Heartbeat) {
 	heartbeat.Congested, heartbeat.Overloaded, heartbeat.Saturated = status.IsCongested, status.IsOverloaded, status.IsSaturated
 	heartbeat.SlowSyncPercent, heartbeat.PeakBlockedMs = status.SlowSyncPercent, uint32(status.PeakBlockedTime.Milliseconds())
 	heartbeat.SyncTimeMs = uint32(status.SyncTime.Milliseconds())
-	heartbeat.QueueDelayUs, heartbeat.Throughput = uint32(status.QueueDelay.Microseconds()), uint32(status.Throughput)
-	heartbeat.ReleasedFraction, heartbeat.DemandSteady = float32(status.ReleasedFraction), status.IsDemandSteady
+	heartbeat.DemandSteady = status.IsDemandSteady
 	if recipient := n.peers.List()[heartbeat.Envelope.ToNodeId]; recipient != nil {
 		state := recipient.GetState()
 		heartbeat.ReportedCondition, heartbeat.LinkStallUs = state.Assessment.ReportedCondition, uint32(state.Link.Stall.Microseconds())

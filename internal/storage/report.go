@@ -43,7 +43,6 @@ func (n *Node) buildReport() *wire.NodeReport {
 		DiskExhausted:       n.getSpaceLevel() == health.SpaceExhausted,
 		DiskSlow:            n.health.isDiskSlow.Load(),
 		Condition:           n.getHealth().Condition,
-		ReleasedFraction:    float32(n.getHealth().ReleasedFraction),
 		GatewayAddresses:    n.gateways.list.load().GetAddresses(),
 	}
 	report.SnapshotError = n.snapshots.GetStoreError()

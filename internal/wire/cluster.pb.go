@@ -1998,10 +1998,8 @@ type NodeReport struct {
 	// The space that the Raft log, the memtables and uncompacted rows can still take while the live rows do not grow.
 	// An earlier release omits it.
 	DiskGrowthBytes *uint64 `protobuf:"varint,240,opt,name=disk_growth_bytes,json=diskGrowthBytes,proto3,oneof" json:"disk_growth_bytes,omitempty"`
-	// The fraction of its leaderships that the node gives up because it lacks CPU time. It should get none unless that is 0.
-	ReleasedFraction float32 `protobuf:"fixed32,530,opt,name=released_fraction,json=releasedFraction,proto3" json:"released_fraction,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -2177,13 +2175,6 @@ func (x *NodeReport) GetDiskReserveBytes() uint64 {
 func (x *NodeReport) GetDiskGrowthBytes() uint64 {
 	if x != nil && x.DiskGrowthBytes != nil {
 		return *x.DiskGrowthBytes
-	}
-	return 0
-}
-
-func (x *NodeReport) GetReleasedFraction() float32 {
-	if x != nil {
-		return x.ReleasedFraction
 	}
 	return 0
 }
@@ -4377,10 +4368,8 @@ type NodeStatus struct {
 	DiskExhausted bool          `protobuf:"varint,80,opt,name=disk_exhausted,json=diskExhausted,proto3" json:"disk_exhausted,omitempty"`
 	// The fault for which a live node gets a replica only as a repair's last resort, or empty.
 	ExclusionCause string `protobuf:"bytes,81,opt,name=exclusion_cause,json=exclusionCause,proto3" json:"exclusion_cause,omitempty"`
-	// As in NodeReport.
-	ReleasedFraction float32 `protobuf:"fixed32,530,opt,name=released_fraction,json=releasedFraction,proto3" json:"released_fraction,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -4467,13 +4456,6 @@ func (x *NodeStatus) GetExclusionCause() string {
 		return x.ExclusionCause
 	}
 	return ""
-}
-
-func (x *NodeStatus) GetReleasedFraction() float32 {
-	if x != nil {
-		return x.ReleasedFraction
-	}
-	return 0
 }
 
 type ShardProblem struct {
@@ -4686,7 +4668,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\atime_ms\x18( \x01(\x04R\x06timeMs\x12,\n" +
 	"\x12suspected_node_ids\x18< \x03(\x06R\x10suspectedNodeIds\"G\n" +
 	"\x11NodeReportRequest\x122\n" +
-	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\xbc\a\n" +
+	"\x15known_replicas_digest\x18\x01 \x01(\x06R\x13knownReplicasDigest\"\x8e\a\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12 \n" +
@@ -4711,8 +4693,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0edisk_exhausted\x18Q \x01(\bR\rdiskExhausted\x12\x17\n" +
 	"\atime_ms\x18R \x01(\x03R\x06timeMs\x12,\n" +
 	"\x12disk_reserve_bytes\x18S \x01(\x04R\x10diskReserveBytes\x120\n" +
-	"\x11disk_growth_bytes\x18\xf0\x01 \x01(\x04H\x00R\x0fdiskGrowthBytes\x88\x01\x01\x12,\n" +
-	"\x11released_fraction\x18\x92\x04 \x01(\x02R\x10releasedFractionB\x14\n" +
+	"\x11disk_growth_bytes\x18\xf0\x01 \x01(\x04H\x00R\x0fdiskGrowthBytes\x88\x01\x01B\x14\n" +
 	"\x12_disk_growth_bytes\"\xa6\x02\n" +
 	"\n" +
 	"PeerReport\x12\x17\n" +
@@ -4899,7 +4880,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0eleader_node_id\x18\x03 \x01(\x06R\fleaderNodeId\x12(\n" +
 	"\x10learner_node_ids\x18\x04 \x03(\x06R\x0elearnerNodeIds\x12\x1f\n" +
 	"\vshared_zone\x18\x05 \x01(\tR\n" +
-	"sharedZone\"\xeb\x02\n" +
+	"sharedZone\"\xbd\x02\n" +
 	"\n" +
 	"NodeStatus\x12#\n" +
 	"\x04node\x18\x01 \x01(\v2\x0f.kvgate.v1.NodeR\x04node\x12\x12\n" +
@@ -4909,8 +4890,7 @@ const file_internal_wire_cluster_proto_rawDesc = "" +
 	"\x0fdisk_free_bytes\x18\x05 \x01(\x04R\rdiskFreeBytes\x126\n" +
 	"\tcondition\x18< \x01(\x0e2\x18.kvgate.v1.NodeConditionR\tcondition\x12%\n" +
 	"\x0edisk_exhausted\x18P \x01(\bR\rdiskExhausted\x12'\n" +
-	"\x0fexclusion_cause\x18Q \x01(\tR\x0eexclusionCause\x12,\n" +
-	"\x11released_fraction\x18\x92\x04 \x01(\x02R\x10releasedFraction\"a\n" +
+	"\x0fexclusion_cause\x18Q \x01(\tR\x0eexclusionCause\"a\n" +
 	"\fShardProblem\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12 \n" +
 	"\vunavailable\x18\x02 \x01(\bR\vunavailable\x12\x14\n" +

@@ -11,7 +11,6 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
-	math "math"
 	unsafe "unsafe"
 )
 
@@ -665,7 +664,6 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.DiskExhausted = m.DiskExhausted
 	r.TimeMs = m.TimeMs
 	r.DiskReserveBytes = m.DiskReserveBytes
-	r.ReleasedFraction = m.ReleasedFraction
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -1482,7 +1480,6 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Condition = m.Condition
 	r.DiskExhausted = m.DiskExhausted
 	r.ExclusionCause = m.ExclusionCause
-	r.ReleasedFraction = m.ReleasedFraction
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2612,9 +2609,6 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.ReleasedFraction != that.ReleasedFraction {
-		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4006,9 +4000,6 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.ExclusionCause != that.ExclusionCause {
-		return false
-	}
-	if this.ReleasedFraction != that.ReleasedFraction {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5721,14 +5712,6 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ReleasedFraction != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ReleasedFraction))))
-		i--
-		dAtA[i] = 0x21
-		i--
-		dAtA[i] = 0x95
 	}
 	if len(m.RefusedShardIds) > 0 {
 		var pksize2 int
@@ -7955,14 +7938,6 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReleasedFraction != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ReleasedFraction))))
-		i--
-		dAtA[i] = 0x21
-		i--
-		dAtA[i] = 0x95
-	}
 	if len(m.ExclusionCause) > 0 {
 		i -= len(m.ExclusionCause)
 		copy(dAtA[i:], m.ExclusionCause)
@@ -8829,9 +8804,6 @@ func (m *NodeReport) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.ReleasedFraction != 0 {
-		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9726,9 +9698,6 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.ExclusionCause)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ReleasedFraction != 0 {
-		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14076,17 +14045,6 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedShardIds", wireType)
 			}
-		case 530:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFraction", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.ReleasedFraction = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18889,17 +18847,6 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExclusionCause = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 530:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFraction", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.ReleasedFraction = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23423,17 +23370,6 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusedShardIds", wireType)
 			}
-		case 530:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFraction", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.ReleasedFraction = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28285,17 +28221,6 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ExclusionCause = stringValue
 			iNdEx = postIndex
-		case 530:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFraction", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.ReleasedFraction = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

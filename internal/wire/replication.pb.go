@@ -1044,11 +1044,6 @@ type Heartbeat struct {
 	AcceptsCommitNotices bool `protobuf:"varint,270,opt,name=accepts_commit_notices,json=acceptsCommitNotices,proto3" json:"accepts_commit_notices,omitempty"`
 	// Only a request has them.
 	CommitNotices []*CommitNotice `protobuf:"bytes,271,rep,name=commit_notices,json=commitNotices,proto3" json:"commit_notices,omitempty"`
-	// The recent wait of requests for the sender's CPU, and their cost per second. An earlier release sends neither.
-	QueueDelayUs uint32 `protobuf:"varint,530,opt,name=queue_delay_us,json=queueDelayUs,proto3" json:"queue_delay_us,omitempty"`
-	Throughput   uint32 `protobuf:"varint,531,opt,name=throughput,proto3" json:"throughput,omitempty"`
-	// As in NodeReport.
-	ReleasedFraction float32 `protobuf:"fixed32,532,opt,name=released_fraction,json=releasedFraction,proto3" json:"released_fraction,omitempty"`
 	// The sender is offered no more than usual.
 	DemandSteady  bool `protobuf:"varint,533,opt,name=demand_steady,json=demandSteady,proto3" json:"demand_steady,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1293,27 +1288,6 @@ func (x *Heartbeat) GetCommitNotices() []*CommitNotice {
 		return x.CommitNotices
 	}
 	return nil
-}
-
-func (x *Heartbeat) GetQueueDelayUs() uint32 {
-	if x != nil {
-		return x.QueueDelayUs
-	}
-	return 0
-}
-
-func (x *Heartbeat) GetThroughput() uint32 {
-	if x != nil {
-		return x.Throughput
-	}
-	return 0
-}
-
-func (x *Heartbeat) GetReleasedFraction() float32 {
-	if x != nil {
-		return x.ReleasedFraction
-	}
-	return 0
 }
 
 func (x *Heartbeat) GetDemandSteady() bool {
@@ -2293,7 +2267,8 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"fromNodeId\x12)\n" +
 	"\x10from_incarnation\x18\x03 \x01(\x06R\x0ffromIncarnation\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\x89\v\n" +
+	"to_node_id\x18\x04 \x01(\x06R\btoNodeId\"\x93\n" +
+	"\n" +
 	"\tHeartbeat\x12/\n" +
 	"\benvelope\x18\x01 \x01(\v2\x13.kvgate.v1.EnvelopeR\benvelope\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x122\n" +
@@ -2329,12 +2304,7 @@ const file_internal_wire_replication_proto_rawDesc = "" +
 	"\fsync_time_ms\x18x \x01(\rR\n" +
 	"syncTimeMs\x125\n" +
 	"\x16accepts_commit_notices\x18\x8e\x02 \x01(\bR\x14acceptsCommitNotices\x12?\n" +
-	"\x0ecommit_notices\x18\x8f\x02 \x03(\v2\x17.kvgate.v1.CommitNoticeR\rcommitNotices\x12%\n" +
-	"\x0equeue_delay_us\x18\x92\x04 \x01(\rR\fqueueDelayUs\x12\x1f\n" +
-	"\n" +
-	"throughput\x18\x93\x04 \x01(\rR\n" +
-	"throughput\x12,\n" +
-	"\x11released_fraction\x18\x94\x04 \x01(\x02R\x10releasedFraction\x12$\n" +
+	"\x0ecommit_notices\x18\x8f\x02 \x03(\v2\x17.kvgate.v1.CommitNoticeR\rcommitNotices\x12$\n" +
 	"\rdemand_steady\x18\x95\x04 \x01(\bR\fdemandSteady\"\xde\x01\n" +
 	"\fCommitNotice\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +

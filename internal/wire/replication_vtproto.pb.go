@@ -11,7 +11,6 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
-	math "math"
 	unsafe "unsafe"
 )
 
@@ -347,9 +346,6 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.TypicalJitterUs = m.TypicalJitterUs
 	r.SyncTimeMs = m.SyncTimeMs
 	r.AcceptsCommitNotices = m.AcceptsCommitNotices
-	r.QueueDelayUs = m.QueueDelayUs
-	r.Throughput = m.Throughput
-	r.ReleasedFraction = m.ReleasedFraction
 	r.DemandSteady = m.DemandSteady
 	if rhs := m.MovedNodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
@@ -1227,15 +1223,6 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 				return false
 			}
 		}
-	}
-	if this.QueueDelayUs != that.QueueDelayUs {
-		return false
-	}
-	if this.Throughput != that.Throughput {
-		return false
-	}
-	if this.ReleasedFraction != that.ReleasedFraction {
-		return false
 	}
 	if this.DemandSteady != that.DemandSteady {
 		return false
@@ -2574,28 +2561,6 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x21
 		i--
 		dAtA[i] = 0xa8
-	}
-	if m.ReleasedFraction != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ReleasedFraction))))
-		i--
-		dAtA[i] = 0x21
-		i--
-		dAtA[i] = 0xa5
-	}
-	if m.Throughput != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Throughput))
-		i--
-		dAtA[i] = 0x21
-		i--
-		dAtA[i] = 0x98
-	}
-	if m.QueueDelayUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayUs))
-		i--
-		dAtA[i] = 0x21
-		i--
-		dAtA[i] = 0x90
 	}
 	if len(m.CommitNotices) > 0 {
 		for iNdEx := len(m.CommitNotices) - 1; iNdEx >= 0; iNdEx-- {
@@ -4140,15 +4105,6 @@ func (m *Heartbeat) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.QueueDelayUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueDelayUs))
-	}
-	if m.Throughput != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Throughput))
-	}
-	if m.ReleasedFraction != 0 {
-		n += 6
 	}
 	if m.DemandSteady {
 		n += 3
@@ -7367,55 +7323,6 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 530:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayUs", wireType)
-			}
-			m.QueueDelayUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.QueueDelayUs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 531:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Throughput", wireType)
-			}
-			m.Throughput = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Throughput |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 532:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFraction", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.ReleasedFraction = float32(math.Float32frombits(v))
 		case 533:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DemandSteady", wireType)
@@ -12470,55 +12377,6 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 530:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayUs", wireType)
-			}
-			m.QueueDelayUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.QueueDelayUs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 531:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Throughput", wireType)
-			}
-			m.Throughput = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Throughput |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 532:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedFraction", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.ReleasedFraction = float32(math.Float32frombits(v))
 		case 533:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DemandSteady", wireType)

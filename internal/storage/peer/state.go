@@ -57,9 +57,8 @@ func decodeHealth(heartbeat *wire.Heartbeat) health.Status {
 		Condition: heartbeat.Condition, IsStalled: heartbeat.DiskStalled, Space: decodeSpaceLevel(heartbeat),
 		HasWritePressure: heartbeat.WritePressure != "", HasBacklog: heartbeat.CompactionBacklog,
 		IsCongested: heartbeat.Congested, IsOverloaded: heartbeat.Overloaded, IsSaturated: heartbeat.Saturated,
-		QueueDelay: time.Duration(heartbeat.QueueDelayUs) * time.Microsecond, Throughput: float64(heartbeat.Throughput),
-		ReleasedFraction: float64(heartbeat.ReleasedFraction), IsDemandSteady: heartbeat.DemandSteady,
-		SlowSyncPercent:  heartbeat.SlowSyncPercent, PeakBlockedTime: time.Duration(heartbeat.PeakBlockedMs) * time.Millisecond,
+		IsDemandSteady:  heartbeat.DemandSteady,
+		SlowSyncPercent: heartbeat.SlowSyncPercent, PeakBlockedTime: time.Duration(heartbeat.PeakBlockedMs) * time.Millisecond,
 		SyncTime: time.Duration(heartbeat.SyncTimeMs) * time.Millisecond,
 	}
 }

@@ -15,12 +15,6 @@ import (
 func (r *Replica) transferIfUnfit(current *Leadership) {
 	own := *r.host.GetHealth()
 	if own.Condition == health.Healthy && own.Space < health.SpaceFull {
-		if health.IsReleased(own, r.ShardID) {
-			r.scheduleTick(activeTickInterval)
-			r.transferToBestVoter(current, func(state *peer.State) bool {
-				return state.GetCondition() == health.Healthy && health.AcceptsRelease(state.Health)
-			})
-		}
 		return
 	}
 	// A new term may make this replica read from its disk, during which a quorum that needs it commits nothing.
