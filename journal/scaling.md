@@ -304,3 +304,18 @@ reaches at most 3 nodes of a small cluster, and concurrent stages share packets.
 At capacity the storage nodes send 270 TCP segments per action with 3 nodes, and about 1,000 with 48. The µs per call count only the processes, without the tunnels; at 8 actions/s per node they are 125 and 160.
 
 Beyond the capacity the fleet sheds: at 5 times it, 48 nodes and 16 gateways served 470 actions/s and refused the rest, with no timeout.
+
+## Capacity of bddeed1 against 8f21311
+
+Each storage node has one gateway, 34 shards, 8 clients and 50 users, and there are 24 tenants. A fifth of the gets go to one partition of flags, which is never updated. The data fits in memory, and
+the rate rises by a quarter every 8 s. The two builds ran alternately, three times each, both under the later one's generator.
+
+| Storage nodes | Servers | Capacity, actions/s | Kept per node | Highest goodput, actions/s | TCP segments per action at capacity, from all machines |
+| --- | --- | --- | --- | --- | --- |
+| 3 | bddeed1 | 585, 585, 465 | | At least 717 | 438 to 543 |
+| 48 | bddeed1 | 1,600, 1,248, 1,600 | 13 to 22% | 2,682 to 2,764 | 1,635 to 1,822 |
+| 3 | 8f21311 | 465, 465, 465 | | 571 to 663 | 521 to 543 |
+| 48 | 8f21311 | 640, 640, 1,248 | 9 to 17% | 639 to 1,265 | 1,574 to 1,902 |
+
+The tunnels cost CPU per packet, so these figures mostly show how the packets per action grow. A stage reaches at most 3 nodes of a small cluster, where concurrent stages share packets.
+In a large cluster it reaches about 5 leaders and their followers, and shares few packets.
