@@ -190,7 +190,7 @@ func (e *execution) run() {
 	}
 	writes.submit()
 	reads.execute()
-	isUnshared := isQuorumRead && len(writes) == 0 && e.diskWork == nil
+	isUnshared := isQuorumRead && len(writes) == 0 && e.diskWork == nil && e.unfinished.Load() == 1
 	if e.finishPart(); isUnshared {
 		e.recycle()
 	}
