@@ -97,7 +97,7 @@ These variants alternated on one cluster on the quiet machine: 20,000 users, a c
 - **Workers.** A fixed pool of 16 would move the queue of an overload from the workers, where admission control measures it, into the scheduler. So a node starts one spare worker per read in progress, and only while requests are queued.
   The first version looked only when a request was queued. One that arrived just before the workers blocked then waited for them, so the start of a read looks too. Two workers that wait for the same block still count as one read.
 - **Scheduler slots.** A blocked read keeps its slot for up to 2 ms. Releasing it needs the runtime's private `entersyscallblock`, and more slots hide a lack of CPU from admission control and give the garbage collector more threads. Neither was kept.
-- **Compression.** Leaving the upper levels uncompressed took MinLZ from 11% to 5% of the profile, and the larger reads and writes took as much. Only level 0 is now uncompressed, which gains 4.5% on `chat` in memory.
+- **Compression.** Leaving the upper levels uncompressed took MinLZ from 11% to 5% of the profile, and the larger reads and writes took as much. Leaving only level 0 uncompressed [was reverted](storage-cost.md#each-change-by-itself).
   Pebble can move a table down without rewriting it, but every flush has a shard's state, so its tables overlap and are rewritten.
 
 Three alternating pairs followed, with 16,000 users, confirmations of 12 s and 0.3 to 3 s of steal time. The candidate also had other work on the cost of a call, so the gain is not that of the workers alone.
