@@ -60,4 +60,5 @@ The first version spent half of a node's CPU time on one seek per partition. It 
 through the command before that and 9.9 s after it, and 14.9 s over HTTP before it.
 
 The median of 500 sequential calls was 0.90 ms for a put, 1.16 ms with a TTL and 1.13 ms with the default TTL; 0.88 ms for an increment and 0.96 ms with a minimum.
-An atomic batch took 0.99 ms with one check, and 25 ms with 9,999.
+An atomic batch took 0.99 ms with one check, and 25 ms with 9,999. Over HTTP, with a default TTL, those took 2.0 ms and 35 ms, and an increment with a minimum 1.5 ms.
+With a default TTL, `SET` took 1.8 ms, `HSET` of 10,000 new fields 61 ms, and `SET` of 4 MB 138 ms.
