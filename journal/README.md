@@ -8,6 +8,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [The main job, and how it is measured](main-job.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Benchmark history](benchmark-history.md)
+- [How kvbench measures](kvbench.md)
 - [Configuring the peers](peers.md)
 - [Width: every operation at every size](width.md)
 - [Scaling to a fleet](scaling.md)
@@ -100,6 +101,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Restarting a node with data](restart.md)
 - [Power loss and slow disks on separate machines](power-loss.md)
 - [Getting space back from a full disk](full-disks.md)
+- [The thresholds of node health](health-thresholds.md)
 - [Evicting the leaders of a slow storage node](node-health.md)
 - [Nodes that lack some of their CPU time](lagging-nodes.md)
 - [Nodes that change their address](addresses.md)
