@@ -90,3 +90,17 @@ copies at every overwrite, but it never uses a copy above the base, which only d
 - Recovery from a cold page cache is in [restart.md](restart.md).
 - After a failed `fsync`, Linux can keep pages in the cache that never reached the disk. A restart without a reboot
   accepts them, and the loss appears later as a corrupt record.
+
+## What the caller must do
+
+Call `SetApplied` for every log after `Open`, and afterwards only with an index that raft knows to be applied: raft panics if an entry above its applied
+index is compacted. The index takes 8 bytes of memory per retained entry. `Append` never blocks, so the caller bounds the queue.
+
+Every recovered log has `FirstIndex-1 <= Commit <= LastIndex`, and the caller must reconcile it with the state machine:
+
+- `Commit` can be below the applied index, because a change of `Commit` alone is written with the next record.
+- After damage a log can end below the applied index, or be absent.
+- If damage removed relocated entries, or the oldest segment was deleted, a log can start above the applied index and
+  needs a snapshot. If the missing entries were not known to be committed, it is empty and keeps its term and vote.
+
+Recovery of 1 GiB from the page cache took 1.3–1.5 s with 100-byte entries, and 0.5–0.8 s with 1 KB entries (`-bench Open -benchtime 1x`, three runs).

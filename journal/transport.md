@@ -109,3 +109,33 @@ frames waiting then holds 4 KiB. Its effect on CPU time is below the noise.
   limit drops single responses, as an unknown outcome, and only a lack of progress closes the connection.
 - **The read that returns `EAGAIN` stays.** Skipping it after a short read would save a system call per frame, but with
   edge-triggered polling a FIN or RST that arrived with the data would never be seen.
+
+## Details that the specification leaves out
+
+The receiver allocates at most twice the bytes that it has received for an incomplete message, whatever length the header claims. A connection expires at a
+uniformly random age from half of the cap to the cap, and the client dials at a random 70 to 90% of the request cap. If that dial fails, the client keeps a
+connection that is past only its own age cap. The drain timeout is 15 s more than the longest request timeout.
+
+| Silence | The client |
+| --- | --- |
+| About 0.4 s | Sends a ping: a `REQUEST` with method 0 and call ID 0. The server answers with an empty `RESPONSE`, but any data will do |
+| About 0.9 s | Starts to check its connections to the other gateways or storage nodes too |
+| Over 2.1 s | Dials a replacement, so a pause of 2 s causes no dial. New calls use it once the server's preface has arrived |
+| About 0.8 s after the replacement works, plus four times the duration of its dial | Closes the silent connection. Its calls fail with `ErrConnectionLost` and are sent again |
+
+A server that is slow, paused or cut off answers no new connection either, so its calls keep waiting on the old one. Silence does not
+count while the server is still taking the data that precedes the ping. Buffers hide that progress, so a server that keeps reading and has written
+nothing for 425 ms sends the ping's answer in advance, any number of times. It does so only on a connection that has carried a ping or a `ONE_WAY`
+message. The Go client pings before its first message above 64 KiB.
+
+A gateway also counts the time for which its connection to a storage node was idle, so it dials once the ping has gone unanswered for 0.4 s.
+The delays of two hops therefore total less than 5 s.
+
+On Linux a server stamps each call with the kernel's receive time (`SO_TIMESTAMPNS`), so admission sees the time spent in
+the socket buffer. One read has one timestamp, that of its newest packet, which on a busy connection has hardly waited. So a
+server also measures how long a readable connection waits for an [event loop](../docs/architecture.md#event-loops), and stamps the calls halfway between the
+start of that wait and the newest packet. After a step of the wall clock, the time of the read replaces the kernel's. On other systems, the stamp
+is the time of the read.
+
+An idle connection holds one goroutine at each end and no I/O buffer on Linux. Both ends together use 6.8 KB of heap without TLS
+(`go test -v -run IdleConnections ./internal/transport`).
