@@ -169,7 +169,7 @@ Compression is about half of a flush: 2.1 µs per KB of this text, and 0.9 to de
 | `write-heavy` | 15.1, 15.6, 15.3 | 16.1, 15.7, 16.2 |
 
 That is 5% of a node on `chat`, but flushes write twice the bytes to the disk of the Raft log, and its effect on latency and on the page cache was not measured. "kv/engine: leave level 0 uncompressed" has it, and
-"kv/engine: compress level 0 again" removes it.
+"kv/engine: compress level 0 again" removed it. It returned once [cold data](cold-reads.md#workers-that-wait-for-the-disk) had shown no harm.
 
 ### Smaller changes
 

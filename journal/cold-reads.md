@@ -99,6 +99,7 @@ These variants alternated on one cluster on the quiet machine: 20,000 users, a c
 - **Scheduler slots.** A blocked read keeps its slot for up to 2 ms. Releasing it needs the runtime's private `entersyscallblock`, and more slots hide a lack of CPU from admission control and give the garbage collector more threads. Neither was kept.
 - **Compression.** Leaving the upper levels uncompressed took MinLZ from 11% to 5% of the profile, and the larger reads and writes took as much. Only level 0 is now uncompressed, which gains 4.5% on `chat` in memory.
   Pebble can move a table down without rewriting it, but every flush has a shard's state, so its tables overlap and are rewritten.
+  The larger flushes exposed a defect: one slept for its budget while a value of 4 MiB filled the memtables, and writes were refused. A paced job now wakes when it becomes urgent.
 
 Three alternating pairs followed, with 16,000 users, confirmations of 12 s and 0.3 to 3 s of steal time. The candidate also had other work on the cost of a call, so the gain is not that of the workers alone.
 

@@ -12,7 +12,18 @@ Both variants ran at the same time on a busy machine, once.
 | CPU time per get, with five cache sizes | 31 to 51 µs | 73 to 112 µs |
 
 Releases use the Go implementation, for which Pebble creates a decoder per block. An action of `chat` on cold data decompresses about ten blocks, so it would pay about 0.6 ms, on nodes whose p99
-already follows their CPU time. Action p99 itself was not measured with it. It stays off, behind `--zstandard`, for clusters that are limited by their disks: it would save about 25 TB of 120.
+already follows their CPU time.
+
+Three alternating pairs of `chat` then measured that: 4,000 users, a cache of 64 MiB, no page cache and 150 actions/s for 15 s, with all processes on 4 CPUs of a busy machine.
+
+| | Fastest | Zstandard |
+| --- | --- | --- |
+| Action p99, ms | 54, 52, 72 | 98, 74, 121 |
+| Action p50, ms | 19, 18, 21 | 31, 19, 41 |
+| Server µs per call | 48, 47, 49 | 50, 52, 57 |
+| Load, s | 17, 19, 17 | 21, 21, 20 |
+
+The shared CPUs exaggerate the effect on latency, and compactions were still running. It stays off, behind `--zstandard`, for clusters that are limited by their disks: it would save about 25 TB of 120.
 
 ## The checksum
 
@@ -20,6 +31,16 @@ It ran at full speed on all three replicas at once: 145 to 325 MB/s and a whole 
 
 The first pacing slept seven times as long as each step had taken. On busy CPUs a step includes its yields, and 220 MB took 15 s. A shard of 10 GB would then hold its snapshot nearly until the next one starts, and
 erasure waits for open snapshots. It now reads 1 MiB in each 20 ms, so such a shard takes about four minutes.
+
+On the quiet machine, all three nodes computed checksums in alternating periods of 5 s, beside 700 actions/s on cold data. Each node had four CPUs.
+
+| Checksum | Action p99, ms | CPUs per node | Disk reads per node, MB/s |
+| --- | --- | --- | --- |
+| None | 23, 25 | 2.1 | 57, 59 |
+| Paced | 27, 27 | 2.3 | 91, 99 |
+| At full speed | 30, 33 | 2.7 | 156, 162 |
+
+Pacing stays the default. With 1 TB it raises p99 by about 12% for a quarter of the day, where full speed would add 30% for a 12th.
 
 ## The full hour
 

@@ -46,7 +46,8 @@ and the leader proposes that.
 
 `kvbench run large-data` expires 200,000 rows in 20,000 partitions, with the tables out of the page cache. On a store of 80 MB that took 67 s and 455 MB of reads, and on 792 MB it took 102 s and 821 MB. So the cost follows the
 expired partitions and the levels, not the size. But each request read a block from every level. With the [scans' filter](cold-reads.md#scans-skip-the-blocks-of-other-partitions), and Bloom filters for the second read, the smaller store took 20 s and 106 MB,
-which is 5 KB per partition. The larger was not run again. Each is one run on a busy machine.
+which is 5 KB per partition. A later run gave 20 s and 115 MB on 95 MB, and 76 s and 532 MB on 942 MB, which is 27 KB per partition.
+The larger store's index blocks do not fit in that cache of 32 MiB, which probably explains the difference. Each is one run on a busy machine.
 
 ## Space
 

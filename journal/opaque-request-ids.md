@@ -16,7 +16,8 @@ version, which a retry must return. So the floor of this design is 35, and no co
 | An operation digest of 4 bytes | 4 | A reused ID can [get another operation's result](bugs/request-digest-collision.md) |
 | A partition digest of 6 bytes | 2 | Lost writes if many partitions use one ID |
 
-None was made. Only a retention bounds the growth.
+None was made. Reducing a record to its name after a day would leave about 24 bytes, by the same figures. A late retry would then get neither its version nor the check of its operation, and every record would be written twice.
+That was not built either. Only a retention bounds the growth.
 
 ## Retention
 

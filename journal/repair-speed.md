@@ -195,6 +195,6 @@ A cluster of beb1449a with 250,000 rows was rebuilt eight more times, node by no
 ## Open
 
 - Only leaders send. Both voters' nodes lead about half of the shards, and the controller moves a leadership if one has no free slot, so followers would add no sender.
-- The bound counts only the process's own CPU time, so it is too high on a machine that other programs keep busy.
+- The bound counts only the process's own CPU time, so it is too high on a machine that other programs keep busy. With every process on the same 4 CPUs, two runs of the final rules gave 156 and 165 MB/s, at 4.5 and 1.4 times the p99.
 - A restart of either node, or a longer outage of the link, starts the shard's transfer again.
 - A snapshot reads through the block cache. Pebble's iterators have no option to bypass it.
