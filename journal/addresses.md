@@ -84,3 +84,11 @@ one run each. The old addresses refused connections.
 | All three move, and every process restarts with new seeds | Not run | 0.31 s |
 
 In the simulation the old addresses are silent. Its seven cases, with three to six nodes, took 0.6 s to 11.8 s of virtual time, before gateways skipped silent nodes.
+
+## How an address spreads
+
+A node is named by the random ID in its data directory, not by its address. A node that starts at another address announces it in heartbeats to
+its seeds and to every node that it knows, and they pass it on. A peer uses that address once the expected ID answers there. The metadata shard
+can therefore regain its quorum and record the address, and gateways then learn it from the cluster state. A gateway polls its seeds and the
+known nodes in turn for that state, and waits at most 20 ms for one that is not connected while another one is. About every 3 s it also asks the addresses of
+the nodes that fail, where other nodes may answer. A storage node with no live peer polls its seeds and the known nodes too, one a second.

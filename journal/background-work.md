@@ -144,3 +144,15 @@ In the [long run](#seven-minutes), a sync took 310 µs at the median and 1.4 ms 
 Scans have no such limit, so a slice's yields may take at most three times its length on average. Beside CPU-bound threads, one yield can cost several milliseconds.
 
 **A read does not drain only its partition.** A flush could then persist rows that are newer than the shard's applied index, and the replay would repeat an increment. Keeping the buffer small bounds the read's wait instead.
+
+## The parameters
+
+Work for which no request waits runs in slices of 0.25 ms, and offers its CPU to other threads between them. It sleeps while requests queue for that CPU, and
+for about 60 ms at each garbage collection. However busy the CPUs are, it keeps about a fifth of its speed. That covers follower applies, drains of write buffers, flushes, compactions, the expiry sweep and checksums.
+The daily checksum of a shard reads at most 50 MiB a second after its first 16 MiB.
+
+A table that is no longer needed is freed 2 MiB at a time, so that the log's syncs do not wait for the whole file.
+
+Follower applies and drains share one queue, so together they take at most one CPU. When that queue falls behind or the write rate is high, the work runs at once and in large
+batches, which cost less CPU time. That happens to a follower that has waited 300 ms for the queue or has 256 KiB to apply, and to a write buffer that is full.
+Write buffers also grow to their full size when small drains would take more than 3% of two CPUs, which is at about 25,000 writes a second.

@@ -112,3 +112,9 @@ The medians differ by 1.65 times, and the candidate's worst run is 1.25 times th
 
 At the first rate that it tried to confirm, a node of the candidate used 2.5 to 2.6 CPUs: 21 to 29% for the event loops, 23 to 28% for compactions, 9 to 12% for the reads before applying, 5 to 9% for the reads of requests, and 5 to 8% for applying.
 So the next step is probably the scheduler slots, and then the followers' reads of rows that the leader has already read.
+
+## Reads before applying
+
+A replica whose conditions, increments and deletes keep missing its caches in one partition loads the versions of all its rows. A disk read while applying would delay the shard's other writes. So the leader looks up opaque request IDs before it proposes a write, on one of 16 workers.
+Once the tables exceed the cache, it also reads the uncached rows that conditions, increments and deletes depend on, and a follower does so before it applies.
+For a Redis command that covers only the start of its partition, so a cold field in the middle of a large hash is still read while applying.

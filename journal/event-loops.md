@@ -156,3 +156,20 @@ The wrong guess was that the skeleton's gain carries over. Its frames cost almos
 more than half of a storage node's is Raft, Pebble and the caches. The generator alone takes 5 µs per call, and twice the throughput leaves about 13 µs for everything.
 
 Hashing and routing once per partition, and forwarding without decoding, were not built. Hashing is under 1% of a gateway, and its decoding is 3% of the servers.
+
+## Where each kind of work runs
+
+| Work | Where it runs |
+| --- | --- |
+| Decoding, admission, routing, merging of responses, read confirmations and evidence | The loop |
+| Gets and scans that the caches answer, in a request of up to 256 operations | The loop, unless requests are waiting for a worker |
+| Pages of `SCAN` and `KEYS`, and of a namespace's [changes](../docs/change-feed.md) | A goroutine each, in a queue per namespace, half as many at a time as there are request workers. An entry in the log only commits the time for them |
+| Other reads | A request worker. While requests are queued, a spare worker takes the place of each that waits for the disk |
+| Short [Redis scripts](../docs/redis-scripts.md#how-a-script-runs) | A goroutine per partition, on at most half of the CPUs. Only their writes reach the log |
+| Proposals, appends and acknowledgements of up to 64 KiB | The loop, at the end of its batch, or the log's writer after an fsync |
+| Applying entries, ticks, elections and other Raft input | A Raft worker |
+| Sending Raft messages | The goroutine that produced them, for up to 128 KiB; otherwise the peer's sender. A worker or the log's writer does not wait for a loop's batch |
+| TLS handshakes, requests and responses above 64 KiB, and writes to a full socket | A goroutine of the connection |
+
+Nothing on a loop waits. If a connection must not be read for a while, because its peer does not read its responses, its handler passes the
+loop to a new goroutine. The SDK, other operating systems and the simulation run the same handlers on one goroutine per connection.

@@ -148,3 +148,31 @@ The gateway list carries zones, and half of a client's subset is local. The figu
 
 With two local gateways, all clients compared both by the same delayed report and moved together. A fixed cost for other zones in the score was not built: the noise of
 outstanding calls exceeds any cost that would still let a zone spill.
+
+## The rules in full
+
+| When | The gateway asks | The proof |
+| --- | --- | --- |
+| The request has no write | The leader for the data, and a follower for its term. It prefers a follower that gets a frame anyway, and asks both if that one is late | The follower has seen no higher term. This saves the round trip from the leader to the follower |
+| The leader has been silent for its usual latency, and at least 4 ms, and no write of the request is unfinished. A busy cluster adds four times its longest recent stall, up to 50 ms, because the followers' caches are cold | Both followers for the data | The data includes the touch index of two replicas, so no leader is needed |
+| The shard is in a [long outage](../docs/health.md#a-shard-without-a-reachable-leader), and the request has only reads for it | Every reachable replica for the data | The same |
+| The request reads a hot partition, and has nothing else for that partition's leader | Any two replicas, only for their touch index | The gateway's snapshot includes both |
+
+A replica's **touch index** is the highest index in its log, applied or not, of an entry that may change the requested keys. Every committed
+entry is in the log of one of any two voters, so data that includes both touch indexes includes every acknowledged write. Each replica keeps the
+hashes of its last 500 to 1,000 writes. These rules complete the proof:
+
+- A replica gives evidence only if it has reached its [floor](../docs/architecture.md#restarts), is a voter of a configuration that is not joint and has at most three voters,
+  and follows entry version 2. Both replicas and the data must have the same configuration.
+- A configuration change, a split, a fragment, a drop and a restore step touch every key. So does every entry whose keys the replica has forgotten,
+  which includes its whole log after a restart or a snapshot.
+- A follower can apply an entry before its leader does, and the leader's path would then return an older value. So the leader sends its applied
+  index with every append and heartbeat, and a follower serves nothing beyond it. A follower that has deferred the entries applies them when it is asked.
+- The evidence has the later of the voters' clocks and the highest time in the replica's log. A row that has expired by either replica's time goes to the leader.
+
+Lookups, the fetches of Redis scripts and the Redis reads that validate an order always go to the leader.
+
+Reads of declared prefixes go to the [gateway cache](../docs/gateway-cache.md) instead. **A hot partition** outside those has about a tenth of a gateway's calls or more, such as flags that every action reads. The gateway keeps a snapshot of up to
+8 such partitions, each of at most 1,024 rows and 128 KiB, and answers gets from it. Each request still validates the snapshot, but that costs a replica
+only a lookup in memory, and the three replicas share it. After a write the gateway loads the partition again. It backs off, up to 8 s, from a partition that
+changes too often, and drops its snapshots after 10 s with little traffic. Among the replicas it prefers those that shed no load, and then the one in its own zone.

@@ -55,3 +55,15 @@ A follower also applies its committed entries before it handles `MsgTimeoutNow`.
 | With the transfer changes too | 93, 354, 102 |
 
 The cause of the 354 ms was not examined. The returning node's catch-up shares the cores with the leaders here.
+
+## When a replica trusts its witness
+
+After a restart without a reboot, one answer is enough. Each node has a **witness**, a small file on a tmpfs that it maps into memory. Before a
+replica sends a vote or an acknowledgement, it stores its synced term and log position there, which takes no system call. A leader also stores the position
+of an entry that its followers commit before it has synced it. The witness outlasts
+the process, and no copy of a disk includes it. A restarted replica takes its own log as its floor, or that committed position if it is later, if all of these hold:
+
+- The witness covered the replica's floor when it was written, and the disk has the synced term and entry.
+- Another voter has seen no process of this node without that witness since then. Such a process, on another machine or of an earlier
+  release, would have asked that voter for a floor. Heartbeats carry the witness's ID, and each node remembers in memory what it has seen.
+- The shard's newest committed configuration is one that the witnessed log contains.
