@@ -68,7 +68,7 @@ func (c *Cluster) waitForShards(ctx context.Context, hasApplied func(*wire.Shard
 	pending = c.splitByShard(pending)
 	return runConcurrently(ctx, len(pending), c.options.Parallelism, func(ctx context.Context, index int) error {
 		return retryPolicy{timeout: c.options.RetryTimeout}.runAttempts(ctx, func() (*wire.Result, error) {
-			return nil, c.traverseRanges(ctx, pending[index:index+1], traversal{rowsOnly: true, acceptsLocked: true,
+			return nil, c.traverseRanges(ctx, pending[index:index+1], traversal{rowsOnly: true, stateOnly: true, acceptsLocked: true,
 				visit: func(_ context.Context, shard *snapshot) error {
 					if !hasApplied(shard.State) {
 						return fmt.Errorf("shard_id=%d has not applied it", shard.State.Shard.ShardId)

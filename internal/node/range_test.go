@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -77,6 +78,14 @@ func TestStateIsReadableWhileBackupsHoldAllSnapshots(t *testing.T) {
 			if opened := openRange(seeds[leaderIndex], true); opened.State == nil || opened.SnapshotId != 0 {
 				t.Fatalf("response=%v, expected a state and no snapshot", opened)
 			}
+		}
+		// SetFeed waits for the shards' states as a switchover does, which has stopped the writes by then.
+		cluster, err := backup.Connect(t.Context(), pool, seeds, backup.Options{RetryTimeout: 10 * time.Second})
+		if err == nil {
+			err = cluster.SetFeed(t.Context(), "default", true)
+		}
+		if err != nil {
+			t.Fatal(err)
 		}
 	})
 }
