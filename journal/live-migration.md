@@ -53,3 +53,54 @@ kvgate and twice from the source. The read from kvgate lets the checkpoint name 
 - A key that is written with no pause may never be seen equal, and is then reported as `changing`.
 - The search for extra keys is one sequential listing of the whole cluster.
 - An interrupted `import --if-absent` can leave the first part of a list, which a repeat takes for an existing list. Its message says to run `compare`.
+
+## Times of the commands
+
+These are single runs with the defaults against `kvgate dev --gateways 2`. The cluster, the source and the command shared 4 cores of a busy virtual machine. Values have 100 bytes.
+
+| Command | 1,000 keys | Large input | Peak memory |
+| --- | --- | --- | --- |
+| `import` | 0.05 s | 1 million rows: 8 s, or 12 s with `--if-absent` | 197 MiB |
+| `compare` | 0.07 s | 1 million rows: 7 s, or 26 s if all are missing | 287 MiB |
+| `import-redis --if-absent` | 0.16 s | 500,000 strings: 56 s, or 27 s without the flag | 68 MiB |
+| `compare-redis`, with 3 million rows in other namespaces | 4 s | 500,000 strings: 13 s | 71 MiB |
+
+## Edge cases that the manual leaves out
+
+`import-redis --if-absent` replaces no key that exists. It reads each key from the source again after copying it, and repairs the copy if the source has changed or deleted the key meanwhile.
+Such a key can be visible in kvgate until its page of keys is finished, or after an interruption, until the repeated command starts.
+
+A difference is reported only if the key is still unequal in a later round, so a dual write in flight is not one. A repair applies only if kvgate's key is unchanged since before the source was read,
+and counts only if the key is equal in the next round. A key above 1 MiB, and a list from a file, is repaired in several writes, so readers can see it grow. Above 8 MiB, only a key's type and a list's length are conditions.
+
+With `--if-absent`, an import writes only the rows and lists that do not exist, so the first line of a key wins. It extends only the lists that it has created, and only
+while their lengths are as it left them. It names any list that it cannot continue, and exits with 2. An import keeps about 50 bytes of memory for each expired list,
+and with `--if-absent` for each list.
+
+`--start-line N` continues from line N, so the earlier lines must be the same as before. Those of another export are not: repeat
+`export | import` from the start, or export to a file. The command exits with 2 and changes nothing if the input ends before that line, or if it is
+a pipe whose earlier lines differ from those of the import that stopped there. That import leaves their checksum in `TMPDIR`.
+
+A line with `partition_key` replaces one row, as an SDK put does. It leaves the other fields of an existing hash, and an existing string or
+list hides it from Redis commands if it is a field. The rows of a Redis key with a hash tag [have other names](../docs/redis.md#keys-and-partitions). To copy Redis keys, use `import-redis`.
+
+- A field that expires before its hash (`HEXPIRE`) gets a [TTL of its own](../docs/redis.md#keys-and-partitions), which a later `EXPIRE` of the hash replaces.
+  The first field in byte order holds the hash's expiry, so it cannot have an earlier one. It then expires with the hash, the key is named on stderr, and the exit code is 2.
+- On a source with field expiry, a hash is read twice: for the names of its fields, and then for their values and times. If it changes meanwhile, it is
+  read again with `DUMP`, or with `EVAL_RO` if a field expires. It is skipped and named if it changes during five attempts and takes more than a quarter
+  of the source's free memory, or if it needs `EVAL_RO` and has more than 200,000 fields or the user lacks the permission `+eval_ro`.
+- A hash or list above 1 MiB or 4,096 elements, or with such fields, is written in several parts, so readers can see it grow.
+
+Replies count toward the source's `maxmemory`, so the command keeps them within a quarter of the free memory, from 64 KiB to 64 MiB, and opens fewer
+connections to a nearly full source. It measures hashes and lists with `MEMORY USAGE`, and reads them one at a time if the source refuses that.
+
+A key is read with one command, which holds up the source and takes the key's size in memory. One above half of the free memory is read in pieces
+instead. It is skipped and named if it changes during five attempts.
+
+A resumed `import-redis` first replaces each large key that it may have written in part, or deletes it if the source no longer has it. With `--if-absent`, it also deletes the keys of its last page that the source has deleted since.
+If the source has restarted in between, it starts again, because a `SCAN` cursor holds for only one process.
+A connection that the source closes while it is idle is no interruption, provided that `INFO` has the same `run_id` on the next one.
+
+A run locks its checkpoint, so a second one exits with 4 until the first has ended. Runs with different checkpoints may overlap. Each reads back a key that
+it has written in several parts, and copies it again from the source if another run or a client has changed it. After three attempts it names the key and exits with 2.
+It does so at once, and leaves the list as it is, if a list's length or last element has changed between two parts.

@@ -79,3 +79,14 @@ as octal and formats numbers with Go's rules. `PCall` itself panics on a stack o
 A worker process with a memory limit would need none of the charging, but would add a round trip to each `redis.call`.
 
 The rewriting did not last: gopher-lua's compiler gave wrong results, and [an evaluator](bugs/lua-and-keeps-old-value.md) replaced it.
+
+## The clock and the leader's limits
+
+The clock is the storage node's, in milliseconds, and stands still during a run. A TTL starts then. The clock is never earlier than a write that
+the script sees: a script that uses it runs again, on the rows that it has fetched, if a fetch came later. It does so too if its commit comes over 2 s later.
+If the time selects the keys that it reads, it fetches them twice and takes about 2.5 times as long. An unconditional `SET` of a new key is no read.
+
+On the leader a script has 50 ms in Lua and 250 ms with its commands, and a storage node gives scripts at most half of its CPUs.
+A script that was cheap the last time can join a [batch](../docs/redis.md#pipelines), in which the leader runs it even past those limits, but for at most 1 s with its commands. After that it gets `ERR`, and has not applied.
+
+The sidecar renews a watch every hour, and a watch lasts through 23 hours without a renewal.
