@@ -258,3 +258,42 @@ No option was built. These are the reasons, and the gains are estimates from tha
 | The command sends snapshots to all three replicas | 3 times | It too serves only empty shards. The command would have to write the store's format, and to choose an applied index that no log has |
 
 The estimate for 40 TB in 6 hours is 1.1 cores of each node, so the target does not need any of them.
+
+## Exact rules that the manual leaves out
+
+| Setting | Source, in order |
+| --- | --- |
+| Credentials | `AWS_ACCESS_KEY_ID`, `AWS_SECRET_ACCESS_KEY` and `AWS_SESSION_TOKEN`; the profile `AWS_PROFILE` in `AWS_SHARED_CREDENTIALS_FILE` or `~/.aws/credentials`. Instance metadata is never queried |
+| Endpoint | `--s3-endpoint`, `AWS_ENDPOINT_URL_S3`, `AWS_ENDPOINT_URL`, Amazon S3 |
+| Region | `AWS_REGION`, `AWS_DEFAULT_REGION`, the bucket's own answer |
+
+Each upload, download, deletion and page of a listing is retried for 5 minutes after throttling, a server error, or a connection that breaks or
+stalls for 30 s. An endpoint to which no connection has ever been opened fails after 30 s.
+
+A leader change, a move or a split does not affect a part that is being read. If its node fails, the part is read again from the new
+leader. A part is about 128 MiB on disk, but at least 1/16,384 of the hash space, which is 2.4 GB at 40 TB.
+
+A node holds at most 16 snapshots, and closes one a minute after its command has stopped. A backup of one namespace still scans all data.
+
+Rows and records that belong to no namespace, which no client can read, are left out of a backup, and the command gives their number on stderr.
+A backup of an earlier release can have such entries. A restore leaves out those of namespace ID 0, and puts the others into a new namespace
+`recovered-BACKUP_ID-ID`. It says so, as does `backup verify`.
+
+The worker that finds every share done writes the manifest or publishes the restore, and prints `"complete": true` in JSON. A run without `--worker`, and for a backup
+with `--resume`, finishes the work of all.
+
+A restore loads each namespace under a new ID that no client can name, in these steps:
+
+1. It checks the target, and exits with 4 if that does not fit.
+2. It verifies the backup, and exits with 1 and a file's name otherwise. Up to here nothing is changed.
+3. It reserves the names, which `kvgate namespace list` then shows as `restoring`. A namespace that will be replaced now refuses clients
+   with `unavailable`, and the cluster then refuses backups and exports. If a client has written since step 1, the restore is discarded and exits with 4.
+4. It loads the parts through Raft, and verifies each file again before it sends any of it. A node that also serves clients takes at least 16 MiB/s, less
+   while their latency rises, and overload refuses the restore first.
+5. Once every shard has all its entries, it publishes the names, and waits for the gateways.
+
+After a drop, each storage node scans all its shards and deletes the keys, with a quarter of a core, or at 4 MiB/s while foreground requests wait. Namespace IDs are never reused.
+
+An index has the version of its part, the manifest the highest of those, and `backup.json` version 1.
+A part has `first_hash`, `last_hash`, `snapshot_id`, its totals, and its shard's `last_version`, `request_watermark_ms` and, in newer backups, `time_ms`. The part of an abandoned shard is empty and has
+an `abandoned_shard_id`, which the manifest repeats in `abandoned_shard_ids`. The request records of a version 1 backup count their 24 hours from the end of the backup.

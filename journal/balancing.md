@@ -263,3 +263,40 @@ waiting when it resumes, so it reports no queue delay.
 The port of the model's paused-zone test showed something else: in a nearly idle fleet, gateways that resume from a pause of 4 s get 0.15 to 0.5 of the mean load
 for 3 s, and 0.80 to 0.86 over the test's window of 2 to 7 s. The calls that waited dominate their concurrency average. Fading the excess on the gateway gave 0.85 and 0.91, and was
 dropped. With the model's cost per frame and a storage latency of 2 ms, the figure is 0.96 to 1.01, and the test used only those conditions until [the cause was fixed](bugs/resumed-gateways-get-little-load.md).
+
+## The weights of the score
+
+| Signal | What it adds to the score | When it expires |
+| --- | --- | --- |
+| The gateway's reported outstanding calls, plus those that this client has sent since the report | 30 µs per call | It fades into the mean of recent reports over 1 s |
+| The gateway's reported queue delay | That delay | The same |
+| The reported fraction of calls that the gateway refused as `unavailable` | Up to 50 ms | The same |
+| The gateway's reported concurrency relative to the fleet's mean, averaged over about 1 s | 2 ms at twice the mean or more, and down to -2 ms below the mean | It fades to zero over 1 s |
+| This client's oldest unanswered frame | The time by which it exceeds the recent latency, or a tenth of that if the gateway answers other frames | When the frame ends |
+| This client's refused frames and connection failures | Up to 50 ms | It fades to zero over 2 s |
+| No report, while the client is collecting reports | 2 ms, plus the age of the unanswered probe | After 500 ms |
+
+The subset has one gateway for every 3 frames that the client sends per second,
+with a minimum of 5 and a maximum of 20. An idle client therefore holds few connections, and responses keep its reports fresh.
+
+The subset grows by one gateway for every 256 outstanding calls. It also grows by one for each unhealthy member, up to 20. It keeps these
+additional gateways for 5 s. While the client is active, it replaces the oldest member about every 5 s.
+
+## Failure cases and their tests
+
+The tests of package `scenario` run the real SDK, gateways and storage nodes in virtual time, each server on a modelled CPU.
+
+| Case | Expected | Tests |
+| --- | --- | --- |
+| A gateway refuses at once | It gets less than its share, retries go elsewhere, and its share returns | `client.TestFastRefusingGatewayLosesAndRegainsItsShare` |
+| A 5x burst with 1 of 12 gateways slowed | The recovery bound holds, and a LIFO control violates it | `scenario.TestBurstRecoversUnlessPoolsAreLIFO` |
+| Requests race with a connection's caps | No error, complete responses, both caps enforced | `transport.TestCapsAreEnforcedWithoutErrors`, `client.TestRotationLosesNoCall` |
+| 200 clients start together | Expiry is jittered, replacements open first, and latency has no period | `client.TestClientsStartedTogetherDoNotExpireTogether`, `transport.TestExpiryIsJitteredAndReplacementOpensFirst` |
+| Timeouts shorter than a handshake; all connections reset | Timeouts close nothing, dials are bounded and never cancelled, and the recovery bound holds | `sim.TestTimeoutsAndResetsCauseNoReconnectStorm`, `transport.TestTimeoutsLeaveConnectionAndDialIntact` |
+| Reads cancelled on a shared connection | Every value belongs to its request | `transport.TestCancelledCallsNeverReceiveAnotherResponse`, `client.TestRandomCancellationKeepsEveryPromise` |
+| Sampling in a small fleet | Candidates are distinct, and ties spread evenly | `balancer.TestChoicesAreDistinct`, `balancer.TestSequentialRequestsSpreadEvenly` |
+| 5 minutes of overload; a slower store | Admitted latency does not drift, and an unsaturated store causes no refusal | `admission.TestSustainedOverloadDoesNotDrift`, `scenario.TestSlowerUnsaturatedStoreCausesNoRefusal` |
+| A zone's gateways pause and resume | They regain their share of the load | `scenario.TestPausedZoneRegainsItsShare` |
+| One gateway is throttled, and the clients are mostly idle | No gateway has more than 1.3 times the mean concurrency, and p99 stays within 2 times the baseline | `scenario.TestIdleClientsAvoidThrottledGateway` |
+| A zone returns to idle clients, and some links stay broken | Its gateways regain their share, and no action waits for a dial | `sim.TestIdleClientsBalanceAfterAZoneReturns`, `client.TestFrameIsHedgedAgainIfBothCopiesAreUnanswered` |
+| A storage node is replaced under 100 gateways | Refreshes are jittered and coalesced, no request waits for one, and other shards keep their p99 | `sim.TestNodeReplacementUnderOneHundredGatewaysSparesOtherShards` |

@@ -116,3 +116,15 @@ That node's shards count as under-replicated until its process has run twice as 
 Growth from 6 to 60 nodes in one step leaves some node with 19 to 24 peers under the old planner, by seed, and 17 to 25 under this one.
 Its test allows 20 at one seed. A penalty that grows with the excess, a reward for dropping a peer, and a strict preference for few new peers
 gave 18 to 25, 20 to 23 and 21 to 25, and were reverted. Only moves that shrink peer sets would fix that.
+
+## Exact rules that the manual leaves out
+
+A repair does not wait for the moves in progress, and those on its nodes slow to 16 MiB/s until it ends.
+
+A node has room if the shard fits above its [disk reserve](../docs/operations.md#full-disks), together with what its Raft log, memtables and reserve can
+still grow by. Compactions can take a disk that is filled this tightly into its reserve for some seconds.
+A shard's size is an estimate, which includes unflushed rows, and overwritten rows until they are compacted. From rank 7 on, the
+target must also keep 1.5 reserves free. From rank 3 on, no move ends at a node with a cut link to another voter.
+The target checks the real size, and ends a move that leaves it no room. A shard does not return for 30 minutes to a node that had no room for it,
+nor for balance to one that it filled past 75%, unless that node gains space. A move that ends at a cut link is tried again after 3 s.
+These waits double, by up to 30 minutes.

@@ -97,3 +97,35 @@ gateways lag, and changes the gateway that it polls, since storage cuts a revoke
 The fault network reads frames, so it cannot sit under TLS. It wraps the secured network instead, and only a dialed `TLSConn` can be read
 and written directly; an accepted one cannot, so no wrapper can skip the admission. `kvbench run faults --secure` ran 73 faults and
 checked 1,056,604 operations without a violation.
+
+## Exact rules that the manual leaves out
+
+A browser can reach loopback, so an admin port, and an HTTP port that asks for no token or password, answer 403 `permission_denied` to a request from a page
+of another origin. Without TLS they also require a `Host` header that is `localhost` or a loopback address, which defeats DNS rebinding. A request without
+`Accept-Language`, or with `Sec-Fetch-Mode`, may also have another IP address or a name without a dot, such as that of a proxy's upstream. A browser
+sends neither kind to such a host.
+
+If the password file becomes empty, unreadable or partly invalid, after 2 s
+the sidecar accepts only its valid lines and logs a warning. With no valid line, `/readyz` fails. A pipe, such as `<(command)`, is read once, at the start.
+
+A revocation holds on each kind of node as follows.
+
+| Node | What happens |
+| --- | --- |
+| A running gateway | The command waits for it, also if it is lost, unless its port refuses connections. It keeps serving while the metadata shard is down |
+| A starting gateway | It answers `unavailable` and is not ready until most nodes of the metadata shard have confirmed its tokens |
+| A draining gateway | It confirms its tokens in the same way before each request |
+| A gateway that `kvgate node dismiss` has removed | The storage nodes refuse the requests that it relays for a revoked credential |
+| A storage node | The command waits for the live ones, and exits with 7 if those that lack the revocation are a quorum of a shard |
+
+A connection closes within a second of its credential's expiry, or of its authority's removal from `ca.crt`. After large messages, an idle connection holds 33 KB of
+heap at its two ends together, and 5 KB without TLS (`go test ./internal/transport -run Idle -v`).
+
+- `SCAN` passes the partitions of every namespace, so its duration shows how much data a range of hashes holds. A page that passes over about 2,000 foreign or deleted
+  rows, or 16 values of 512 KiB, can end early, at a hash that is computed from its start. Which one is random, and shows the density of the data. Keys and counts are the caller's alone.
+  Some thousands of pages show the first 20 bits of the hash of a foreign row of 512 KiB or more. A [shard key's](../docs/configuration.md#shard-keys) value with
+  over 20,000 partitions is dense enough to show the 32 bits of its hash.
+- Handshakes [take turns](../docs/limits.md#new-connections) for the CPU. Each TLS port serves 512 at a time, and 64 connections that have sent over 4 KiB and have not authenticated. On an admin port, any request
+  counts as authentication for this limit. Others wait, newest first, and replace
+  one that has taken over 2 s. While most fail, they replace one whose peer has taken over 128 ms, or 16 ms among the 64. A client's TLS handshake must stay under 24 KiB, and an HTTP request has at most 200 headers in 16 KiB.
+- An IP address with at most 32 handshakes takes one of 64 more slots instead of waiting. Clients behind one proxy count as one address. The addresses also take turns to enter a full port.

@@ -120,3 +120,11 @@ was in the hundreds and several nodes logged unplanned disk stalls at those time
 
 The stale read needs a leader that blocks between sending a commit and applying it, which no simulated fault aims at. A directed
 test checks only that the leader refuses. The model in `test/model` does not cover splits.
+
+## Exact rules that the manual leaves out
+
+The sustained load is the mean of the quietest sixth of the last window. A split, or a new metadata leader, starts the window again. The split point is a multiple of 2^50, and
+the new shard's ID is 16,384 plus its first hash divided by 2^50. One voter may lag during an automatic split, unless it needs a snapshot or has a full disk. The controller starts at most
+8 splits every 3 s, and 8 swaps of leaders per sixth of the window. A swap also needs a difference of a quarter of `max_calls_per_second`. `shard split` works while the metadata shard is down.
+
+A shard key's value gives the upper 32 bits of the hash, so only a boundary between the cluster's first shards can separate its partitions, for one value in 4 billion.
