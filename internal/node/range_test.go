@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"math"
 	"slices"
 	"strings"
@@ -80,9 +81,11 @@ func TestStateIsReadableWhileBackupsHoldAllSnapshots(t *testing.T) {
 			}
 		}
 		// SetFeed waits for the shards' states as a switchover does, which has stopped the writes by then.
-		cluster, err := backup.Connect(t.Context(), pool, seeds, backup.Options{RetryTimeout: 10 * time.Second})
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		cluster, err := backup.Connect(ctx, pool, seeds, backup.Options{})
 		if err == nil {
-			err = cluster.SetFeed(t.Context(), "default", true)
+			err = cluster.SetFeed(ctx, "default", true)
 		}
 		if err != nil {
 			t.Fatal(err)
