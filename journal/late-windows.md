@@ -62,3 +62,16 @@ Its regression was robust against outliers, and the outliers were the subject.
 The first and the last go beyond the switches, and were not measured by themselves. **The cost:** on a busy cluster, reads of a paused leader take up to 50 ms more until the election.
 
 Marking was not shortened. A node has about 26,000 objects and 6 MB to scan, and no site has more than a tenth of the objects.
+
+## Results
+
+The build with all of these changes ran `burst --rate 1534` three times with its full periods. The host withheld up to 12 CPUs meanwhile, which raised the baselines, so **these runs show neither a gain nor a loss**.
+Each of the eight worst intervals of each run had 2 to 12 CPUs of steal time.
+
+| Seed | Steal, s | Baseline p99, ms | Recovery, s | Late p99 over the baseline's | Goodput |
+| --- | --- | --- | --- | --- | --- |
+| 8300 | 303 | 163 | 0.75 | 1.15 | 1.08 |
+| 8301 | 179 | 84 | 5.25 | 0.92 | 1.16 |
+| 8302 | 130 | 61 | 28.25 | 0.97 | 1.19 |
+
+Saturated `chat` on 4 vCPUs served 214, 205 and 208 thousand calls/s before the changes, and 213, 213 and 195 after, in alternating runs of 10 s.

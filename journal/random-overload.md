@@ -125,3 +125,19 @@ Two properties of the scenario make it stricter than its targets intend. Neither
 
 - **The baseline's generator can be the bottleneck.** With actions of one call, as in seed 2, the search finds the capacity of the generator's CPUs, and the SDK then sheds for its own process.
 - **The others' p99 has a bound of 1.5 times even where it is 3 ms.** One request of 120 calls that is ahead in a queue takes about that long.
+
+## Results with detection by excess work
+
+These seeds are new, and ran once each after [excess-work.md](excess-work.md) and [late-windows.md](late-windows.md). Seeds 204, 207 and 210 were picked from twelve for having three storage nodes and no HTTP clients, and ran on 4 vCPUs
+of a busy machine. Seeds 301 and 302 had 16 vCPUs each. Steal time is that of the whole machine. None had a wrong answer.
+
+| Seed | Steal, s | Recovery | Late | Others: success, p99 ratio | Goodput | Broken | Timeouts | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 204 | 13 | 0.75 s | 0.99 | (100%, 5.4) | 1.29 | 0 | 0 | Pass |
+| 207 | 13 | 0 s | 0.61 | 100%, 1.15 | 0.90 | 0 | 0 | Invalid: the source was too slow. Refusals took 13 ms |
+| 210 | 16 | 0 s | 1.05 | 100%, 1.9 | 0.83 | 0 | 0 | Miss: p99, goodput |
+| 301 | 54 | **Never** | 0.74 | 100%, 4.1 | 0.96 | 0 | 0 | Miss: recovery, p99, refusals of 146 ms |
+| 302 | 46 | 0 s | 0.51 | 99.1%, 4.3 | 0.50 | 6.7% | 1.8% | Invalid: source lag. Refusals took 2.8 s |
+
+Seed 301 failed no action after the burst, and its baseline already had a window of 1.8 times its own p99. Neither it nor seed 302 was traced.
+`overload-paused-leader` with seed 33001 and no steal time had 1.8 times the others' p99, against a target of 1.5.
