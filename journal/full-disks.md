@@ -15,7 +15,7 @@ There were five separate causes:
 
 ## Design
 
-Every size follows from the reserve, R. [Operations](../docs/operations.md#full-disks) has the thresholds.
+Every size follows from the reserve, R. The [thresholds](#thresholds) are listed below.
 
 | Question | Chosen | Rejected, by reasoning unless it says otherwise |
 | --- | --- | --- |
@@ -115,3 +115,22 @@ the overload refills a margin of 50 MiB within 2 s. Refusals also start earlier 
 An option that was not built: the SDK marks an action that has already added data, and such actions may use part of the reserve.
 
 With enough disk, `overload-30m` at 1537be7 with seed 31 served 1.33 million actions with no election. Each store ended at 4.5 to 4.7 GiB, which confirms the 3.6 KB per action.
+
+## Thresholds
+
+| Free space is below | Effect |
+| --- | --- |
+| 2 reserves | The Raft log shrinks, down to an eighth of the reserve |
+| 1.5 reserves | The node deletes expired rows at full speed, and compacts the tables that delete many rows. It continues for 10 minutes after it has space again |
+| 1 reserve | The disk is full, and a shard with two such nodes refuses writes that add data. The node takes no new replica, and hands over its leaderships to voters that have 1.5 reserves. It flushes every second and compacts at full speed. While that goes on, it counts as full for up to 5 s more, unless it has 1.5 reserves again. After 30 s, its replicas [move to nodes with room](../docs/shards.md#placement) until it is not full, unless that would cost a shard a zone |
+| Half of the reserve | The node hands over its leaderships to voters that are not full, and refuses writes that add data while it leads. It is left behind in every shard that has a quorum without it. From 2 s on it is offered a snapshot every 10 s, which it takes once the shard has shrunk enough to fit. Its lagging replicas move to nodes that have space. If there are none and a snapshot does not fit in 3/8 of the reserve, enlarge or [replace](../docs/operations.md#replace-a-node) its disk |
+| A quarter of the reserve | The disk is exhausted, as is one without inodes. The node's shards count as under-replicated, and move to nodes that have space. A shard with two such nodes refuses deletes too. Rows and request records still expire |
+| An eighth of the reserve | The node accepts only the log entries that let a new leader serve reads, and needs space from outside |
+
+A replica that was left behind keeps its outdated copy until a snapshot has fitted beside it, because that copy is the last resort if the other two disks are lost.
+A shard that has lost one voter, and has another without space or inodes, cannot commit. Its repair then waits for that space, and for the metadata shard so does every repair.
+Reads continue, except for the last writes, expired rows, lookups and reads beside a write; all of them wait once the third voter has restarted.
+Tests: `TestReplicaOnFullDiskStaysBehindAfterDeletes`, `TestRepairWaitsForVoterWithoutInodes`, `TestReadsWaitForSpaceAfterCurrentVoterRestarts`.
+
+A backup, an export or a replica move keeps on disk the rows that are deleted or overwritten while it reads. If the disk is full and
+those rows exceed a sixteenth of the reserve, the node ends that read and frees them. The read starts again by itself, and may then keep twice as much.

@@ -43,3 +43,18 @@ before their requests were read. A connection therefore has a grace period, and 
 take a port of 64 connections 4 s to get through 1,000 queued ones. The same input now leaves the node at 105 descriptors, and the probe is answered in 0.17 s.
 
 The servers call the limiter instead of getting wrapped connections, because the transport's raw socket path needs the `*net.TCPConn` itself.
+
+## Shares of the open files
+
+A process divides its limit on open files among its ports and its store, and keeps the rest
+for outgoing connections and the Raft log. With a limit of 65,536 or more, the maxima below apply. Below 256 a server does not start.
+
+| User | Share of the limit | Maximum |
+| --- | --- | --- |
+| Admin port of any role | 1/16 | 256 |
+| A storage node's port | 1/4. A quarter of that is reserved for other storage nodes and operators | 16,384 |
+| A storage node's table files | 1/4 | 16,384 |
+| A gateway's SDK port | 5/16 | 4,096 |
+| HTTP port of a gateway or sidecar | 1/4 | 2,048 |
+| Its further connections that wait for a change | On a gateway, what the port leaves of 3/8; on a sidecar, 1/16 | 12,800; 1,024. With TLS, half of that |
+| A sidecar's Redis port | 3/8 | `--max-connections` |

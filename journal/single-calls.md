@@ -197,3 +197,20 @@ At capacity, `service` took 21 to 26 frames per action, 22 to 43 server µs per 
 `chat` as calls took 17 to 18 frames and 8 to 11 client µs, against 2.9 to 3.7 µs for batches.
 
 Much of the gain on `service` comes from the servers. Two earlier pairs had nearly the same SDK and the servers of commit 1f3ddb6. They gave 224 and 238 actions/s against the release's 159 and 126.
+
+## The rules for merging calls
+
+Concurrent `Get`, `Put`, `Append`, `Delete` and `Increment` calls, and scans of up to 100 items, share frames automatically. They must have the
+same namespace and action, deadlines within an eighth of each other, and at most 32 KiB each. Reads never share a frame with writes.
+Outside an action, deletes share none with writes that add data, so full disks do not refuse them.
+A frame is answered as a whole, so its calls wait for the slowest. Cancelling one call does not affect those of other contexts.
+
+Concurrent calls leave together, once none has joined them for 20 µs. Within an action, they also wait until the goroutines that its last response woke have run.
+A lone call is sent at once, except that the first three of an action wait those 20 µs while the cluster is busy. A call waits longer in four cases:
+
+- Eight frames of its kind are unanswered and not yet overdue.
+- Its goroutine has fallen behind the rest of its action, usually by waiting for a write. Its next read waits for the others' unanswered reads, for at most
+  a typical read's latency, and it shares their frames from then on.
+- The cluster is busy, and its action has an unanswered frame of the same kind. The call then leaves with the next calls of that frame's
+  goroutines, which saves frames. The cluster counts as busy when recent reads took at least 1 ms longer than the fastest, and the wait is at most twice that excess.
+- The cluster is busy, and the action has made fewer than half as many calls as its last response answered. The wait is at most a quarter of that excess, or 1 ms in an idle process.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"math"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -77,6 +79,16 @@ func TestStateIsReadableWhileBackupsHoldAllSnapshots(t *testing.T) {
 			if opened := openRange(seeds[leaderIndex], true); opened.State == nil || opened.SnapshotId != 0 {
 				t.Fatalf("response=%v, expected a state and no snapshot", opened)
 			}
+		}
+		// SetFeed waits for the shards' states as a switchover does, which has stopped the writes by then.
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		cluster, err := backup.Connect(ctx, pool, seeds, backup.Options{})
+		if err == nil {
+			err = cluster.SetFeed(ctx, "default", true)
+		}
+		if err != nil {
+			t.Fatal(err)
 		}
 	})
 }
