@@ -56,8 +56,8 @@ A restarted pod became ready 5 to 6 s after its start, at its second probe.
 | --- | --- | --- |
 | Archives, `go install` | `make test-install` installs from a linux/amd64 archive and from a local git URL, and runs `kvgate dev` and `kvbench run steady` with each | The arm64 and macOS executables are only compiled |
 | Image | The Dockerfile's build commands in a shell, and the resulting files in a `chroot` as user 65532 | `docker build` and a container runtime |
-| systemd | `test/deploy` forms a secure cluster from each unit's `ExecStart` and settings file, backs it up to a directory, and runs `systemd-analyze verify` and `security`. The steps above were also run without `systemctl`, as the user `kvgate` under `strace`, which showed no system call outside the filter | The units under systemd itself, so the sandbox has never been enforced |
-| Kubernetes | `test/deploy` forms a cluster from the rendered arguments, runs every probe and the backup workers, and restarts each storage node. The manifests, and `roll-storage` without its `kubectl exec` step, were also [run against a 1.34 control plane](packaging.md), with a stand-in for the kubelet | A real kubelet, volumes, cluster DNS and Service routing; `kubectl exec` and `port-forward` |
+| systemd | `test/deploy` forms a secure cluster from each unit's `ExecStart` and settings file, backs it up to a directory, and runs `systemd-analyze verify` and `security`. The [installation steps](../docs/deployment.md#systemd) were also run without `systemctl`, as the user `kvgate` under `strace`, which showed no system call outside the filter | The units under systemd itself, so the sandbox has never been enforced |
+| Kubernetes | `test/deploy` forms a cluster from the rendered arguments, runs every probe and the backup workers, and restarts each storage node. The manifests, and `roll-storage` without its `kubectl exec` step, were also run against a 1.34 control plane, with a stand-in for the kubelet | A real kubelet, volumes, cluster DNS and Service routing; `kubectl exec` and `port-forward` |
 
 The disruption budget misses a failure until the next probe, so `roll-storage` checks the status again before each eviction. Do the same, with
 `kvgate status --wait 30m`, before `kubectl drain`. An eviction in those 5 s has the effect of a failure right after an eviction: the shards
