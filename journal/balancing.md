@@ -300,3 +300,14 @@ The tests of package `scenario` run the real SDK, gateways and storage nodes in 
 | One gateway is throttled, and the clients are mostly idle | No gateway has more than 1.3 times the mean concurrency, and p99 stays within 2 times the baseline | `scenario.TestIdleClientsAvoidThrottledGateway` |
 | A zone returns to idle clients, and some links stay broken | Its gateways regain their share, and no action waits for a dial | `sim.TestIdleClientsBalanceAfterAZoneReturns`, `client.TestFrameIsHedgedAgainIfBothCopiesAreUnanswered` |
 | A storage node is replaced under 100 gateways | Refreshes are jittered and coalesced, no request waits for one, and other shards keep their p99 | `sim.TestNodeReplacementUnderOneHundredGatewaysSparesOtherShards` |
+
+## The SDK's subset and its preference for a zone
+
+The client follows the gateway list through a long poll on one gateway, and falls back to the seeds while no gateway of
+its subset is healthy. If that gateway [may be isolated](../docs/architecture.md#the-gateway-list), the client removes no address on its word and looks
+for another. It keeps one multiplexed connection to each member of a random subset. The subset
+follows the client's load, replaces its oldest member about every 5 s of activity, and connects to a new member before using it.
+
+With `Zone` set, about half of the subset is in that zone, and a frame goes to one of those gateways. That saves a round trip between zones and its cost. The frame goes to
+any zone instead if the local gateways are down, refuse calls or score over 5 ms worse. A local gateway also loses the preference gradually as its concurrency
+rises from 1.05 to 1.2 times the fleet's mean, so a zone with more than its share of the clients sends the surplus elsewhere. A zone that no gateway has changes nothing.

@@ -70,3 +70,19 @@ None of the 236,907 actions was refused or failed. One earlier run, at commit ff
 - Go cannot return from `clone(CLONE_VM)` in the child, so the child is 30 lines of assembly, for x86-64 only.
 - The out-of-memory killer and a kill of the whole control group end both processes, and the node may then be the one that frees the
   memory. The peer timeout still bounds the gap.
+
+## The SDK's rules for sending again
+
+| Cause | When | Limit |
+| --- | --- | --- |
+| Refusal, or a timeout in the cluster | After 1 to 1.5 times the hint. A hint beyond the deadline fails the call at once | `MaxAttempts`, and 10% of recent calls |
+| Frame not sent | At once, then with a backoff of up to 300 ms | The deadline |
+| Connection lost | At once | 5 lost frames |
+| Frame overdue | At once | One hedge per frame and another after at least 500 ms; 5% of recent calls, and none above 512 KiB or for 1 s after an overload refusal |
+| The gateway has no recent load report, and [answers a probe much later than another](../docs/balancing.md#clients-that-have-been-idle) | After at least 2 ms | As for an overdue frame |
+| Frame overdue, and its gateway does not answer a probe | After the probe is overdue too | 5 copies in flight. The 5% applies too if no gateway has answered a frame in time for 1 s |
+| Response reached 16 MiB, counting the dead keys that scans passed over | At once, for the remaining reads | The deadline |
+
+A frame is overdue after twice the recent latency (mean plus four deviations), between 25 ms and 1 s. Each percentage
+budget has a floor of 10 frames, refilled at one per 2 s. While the process's own goroutines or timers are late, a hedge waits correspondingly longer,
+and a process that is refusing actions hedges only away from a gateway that does not answer.

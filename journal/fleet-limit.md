@@ -57,3 +57,13 @@ On real processes that shared 4 cores, with SDK actions of 301 calls in four req
 
 With a limit of 5,000 on 4 gateways, HTTP batches got 4,981 to 5,025 after the first 8 s. Redis pipelines through a sidecar got 4,853 to 5,338. They named no actions, and about a tenth of those broke.
 With `KVGATE.ACTION` they got 4,902 to 5,017, and none broke.
+
+## Behavior at the limit
+
+No request waits for the limit. Each gateway reports its usage to the leader of the first shard every 100 to 500 ms, and gets back the fraction of the tenant's new actions to admit.
+
+- The limit refuses an [action](../docs/overload.md#what-to-do-in-a-service) at its first request, so name your actions. A request or Redis pipeline without one is admitted or refused by itself, except that up to 64 HTTP requests that [follow a served one at once](../docs/api.md#connections) count as its action. Priorities have no effect.
+- A burst may use one second of the limit, or ten actions if that is more. A sudden jump passes for up to half a second, and the tenant repays that over the next 10 s or so. Idle time earns no more than that burst, so a tenant that sends only bursts can average less than its limit. At half of the limit, with rare batches of 0.45 s of it, up to 0.9% of the requests were refused.
+- Actions in progress are refused only once the tenant is 20 s of its limit in debt, and no new action has been admitted for 2 s. That is how a service that only continues the actions of others is limited.
+- The 10% hold over a minute or 100 actions, whichever takes longer. If the actions themselves last over about 10 s, the rate swings between a tenth and twice the limit, and holds over several minutes.
+- If that leader fails, the gateways keep their fractions for 3 s and turn to the next, which takes over the debts. A burst in that time is throttled late, and debt above 20 s of the limit is dropped: bursts of 30 times the limit with a failover every 12 s averaged up to 1.35 times the limit. A network partition can give each side the whole limit. Gateways of an earlier release ignore it.

@@ -67,3 +67,12 @@ reverted: a node then takes its whole headroom on top of a short peak of live re
 | 2 s (kept) | 269 | 350; 452 in 28 other runs | 0 |
 
 `GOGC` of at most 250 instead of 400, with 20 s, still reached 437 MiB.
+
+## The rules for each role
+
+The garbage collector's headroom follows the allocation rate. A gateway uses up to 80 MiB of
+headroom within a soft limit of 176 MiB plus its cached rows, and a sidecar up to 256 MiB within 416 MiB. A storage node uses `--cache-size` for its caches and memtables,
+and a quarter of that as headroom, from 32 to 256 MiB. Requests in progress and up to 64 MiB of recent log entries come on top.
+The headroom is never less than the live Go heap on a gateway, half of it on a sidecar, and an eighth of it on a storage node.
+On Linux, a storage node faults in its memtables, its headroom and up to 64 MiB more in the background, so these are resident before they are used.
+Its heap has huge pages, and so has that of a gateway whose headroom is at least 32 MiB.

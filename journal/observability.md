@@ -66,3 +66,28 @@ Tenant and cause are two metrics: as one they could reach 600 × 400 × 12 serie
 `Metrics` takes a mutex that a stalled disk can hold, and a scrape matters most then.
 
 A gateway whose stderr was an unread pipe went on serving through 8,000 log records, dropped 1,644, and survived the pipe's closing.
+
+## How the panels are computed
+
+| Panel | Shows |
+| --- | --- |
+| Concurrency by gateway | Each gateway's mean of outstanding calls over the fleet's mean, per second. A fleet mean under 1 counts as 1 |
+| Queue delay by gateway | The mean wait of a request before the gateway works on it |
+| Request latency | Quantiles over all gateways, from arrival to response, at most 19% too high |
+| Calls | Calls per second that the gateways received, refused, and admitted without an answer from storage in time |
+| Tenants | The calls, refusals, bytes and latency of the 10 with the most calls, the 5 with the most bytes and the 5 with the highest p99 |
+| Stored bytes | The 10 largest namespaces, as [last measured](../docs/usage.md#chargeback) |
+| Actions | Started and refused actions of the 10 most refused tenants. SDKs and sidecars report theirs with their next request, including those that they refuse without sending. A call or batch outside an action counts as one. An HTTP action is refused if any call of its first request is |
+| Refusals | The 10 most refused tenants, with [causes](../docs/monitoring.md#gateways). Each gateway names its 32 largest tenant and cause pairs and sums the rest |
+| Hot partitions | The 10 with the most calls and the 10 with the most bytes, with their main tenant, shard and leader, each from up to 128 samples per gateway and second. A key is cut at 96 bytes |
+| Prefixes to cache | Candidates for [`cached_prefixes`](../docs/gateway-cache.md), from the same samples: the start of a key through its first `:`, `/`, `.`, `-`, `_` or `}`. A prefix is listed if its gets and Redis reads are 2% of the calls, a quarter of them repeat another one, and it has at most one write per 50 reads and none with a TTL. A TTL that was set earlier is not noticed |
+| Shards, repair, problems, nodes | The status of `kvgate status`, every 2 s, with the shards repaired so far and the time left at that rate. A degraded node answers, but gives up its leaderships |
+
+Above 60 gateways a heat map row shows the worst of several, and the worst gateways are on top. Point at a cell for its
+gateway and values. A gateway that has not answered within 800 ms has its own color. A name or key appears as it is, unless it
+starts with a quote or is not printable. It is then a quoted Go string marked "escaped", such as `"a\xff"`. Shard counts include the metadata shard.
+
+Gateways record only until 5 s after the last viewer has left, and a
+tab that stays hidden for 3 minutes disconnects. Up to 64 viewers of one address share one request per gateway and second.
+With 600 gateways, 120 storage nodes and 4,096 shards, a viewer receives about 73 kB/s. Collecting from 600 local gateway
+processes took `kvgate dashboard` 6% of a core and 57 MiB on a shared 32-vCPU virtual machine.

@@ -28,3 +28,13 @@ All 2,208 promote their old replica when the zone returns. In the simulation (`T
 
 **Costs.** A replaced disk in a cluster that is over 85% full does not get all its shards back until the operator adds space; the status says so. The shards that were repaired
 drop their replica in the lost zone, and are copied back when it returns. Other moves follow [the placement objective](placement-objective.md).
+
+## Usable space and delayed repairs
+
+While every node of a zone is down, or over a third of nine or more nodes, a node's replicas are rebuilt only once it has been down for
+10 minutes, and `kvgate status` says so. That delay ends 2 minutes after the outage, or at once with `kvgate node remove`. Nodes that were
+drained, have been replaced or are in a crash loop do not count, and neither does a zone of one node.
+
+A repair fills a node to at most 85% of its usable space, which is its replicas plus its free space above the [reserve](../docs/operations.md#full-disks). Transfers in progress count, and an empty node always takes one shard.
+A shard that fits nowhere keeps serving with two voters, and `kvgate status` gives that cause. Start the nodes that are down, add a node or enlarge a disk.
+Such a shard uses its old replica again when that node returns.
