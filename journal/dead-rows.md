@@ -48,3 +48,12 @@ each row, and only a flagged time is inherited.
 Hashes from before the flag cannot be told from SDK rows with equal TTLs. `TTL` and `PERSIST` treat a time that all rows
 share as the key's, which is true in both cases. New fields do not inherit it, because a field that stays too long does
 less harm than one that disappears.
+
+## The limits
+
+A range delete of up to 256 keys writes point tombstones, until the batch has deleted 16 MiB that way. Any other writes a range tombstone. A scan page passes over about 4,096
+deleted or expired rows at most, so it can be short or empty and still have a cursor.
+
+Each replica remembers, in up to 1 MiB of memory per shard, the key ranges in which a scan has passed many deleted or expired rows or old
+versions. Later scans, range deletes and Redis commands seek past them, so only the first one after a start pays for those rows. When that memory is full,
+the replica keeps the ranges that are costliest to scan.

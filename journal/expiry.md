@@ -58,3 +58,13 @@ So the node counts expired bytes less written bytes, which stays at 0 while writ
 
 `TestEquallySlowReadsMoveNoLeader` failed. A node judges its slow reads by those of its peers, and the old sweep had been the only reader on a follower. A node now reads a row
 four times a second while any peer reports a slow disk.
+
+## The pace of the sweep
+
+| Rule | Value |
+| --- | --- |
+| A request is due after the row's expiry by up to | A 16th of the TTL, from 1 s to 70 minutes. For the header of a hash or list it is 1 s |
+| The next sweep of a hash waits for | A 16th of the time until its last expiry, or 1 s per MB of its rows if that is longer, and at most 13 hours |
+| The sweep takes | A 16th of a core. That share rises once it is 10 s late or finds mostly dead rows, and has no limit on a low disk |
+| 1,024 or more adjacent dead rows get | One range tombstone, which a scan seeks past |
+| The node flushes and compacts for the sweep | When it has deleted a 16th of the tables' size more than has been written meanwhile. Otherwise the writes cause the compactions |

@@ -182,3 +182,29 @@ caches during all faults, and `test/mutation` plants bugs for it and for the dir
 - **Two node losses 1.2 s apart blocked cached writes for good,** although the shard had been repaired in between. The second node had not acknowledged the removal of their pair.
   Four failed pushes now remove a node's pairs, which takes about 30 ms from the first push to a stopped process. Closer losses still block, because the two nodes
   might only be cut off, together with a gateway that validates at them.
+
+## The protocol as built
+
+**Grants.** Each leader copies the prefixes into its shard's replicated state. From then on the state machine refuses any change of a granted
+partition that its leader has not marked in the same term, so no way to write can bypass the cache.
+
+**The log.** The leader of the first data shard orders the invalidations of the whole cluster in batches. It commits each batch in that
+shard, and then pushes it to every storage node, through a third node if a link is cut. Each node keeps the recent batches in memory. The log also lists
+the pairs of nodes that share a shard. A batch is *effective* once one node of every listed pair has acknowledged it. The pairs of a node that is silent for 1 s, or refuses connections, are removed.
+Gateways acknowledge nothing, so none can delay a write.
+
+With more than 13 storage nodes, the leader pushes to a few groups instead, and a random node of each passes the push on and collects the acknowledgements. No group has both nodes
+of a pair, so one slow node delays no write. A node that fails its group gets pushes of its own for 5 s.
+
+**A write.** The shard's leader marks the keys in memory, appends their invalidation, and proposes the write once that is effective. It
+releases the mark when the write has applied. It then publishes a row of up to 1 KiB in the log, which saves each gateway a read. A gateway that has never read the row
+stores it only while its cache is less than a quarter full.
+
+**A read.** The gateway looks up its rows and then sends the request's other operations. Every response has the batches that the gateway lacks. Once
+it has applied those of both nodes of a listed pair, it has every effective invalidation, and returns the rows that remain. A leader and its follower are such
+a pair, whether the gateway or the leader asks that follower, so a stage that reads anything else needs no further frame. Otherwise the gateway adds one or two empty requests. They carry the caller's
+credential, so a hit does not outlast a [revocation](../docs/security.md#tokens).
+
+**A fill.** After a miss, the leader says whether the row may be cached: its partition is granted, and has no mark and no
+[write intent](../docs/architecture.md#ordered-redis-writes). The gateway stores the row if a follower has confirmed that leader's term, and no invalidation of
+it has arrived since the read was sent. A gap in the log empties the cache.

@@ -167,3 +167,16 @@ With that fix, a burst of 5 s of named actions at rate 70 on four cores, in two 
 | --- | --- | --- | --- | --- |
 | beb1449a | 1.03; 1.23 | 0.3%; 0 | 75; 67 | 9; 14 |
 | This one | 1.87; 2.71 | 0; 0 | 49; 36 | 23; 8 |
+
+## Running a stage again
+
+Once a write's outcome is unknown, it stays so until a run succeeds or fails with `FENCED`, `IDCONFLICT`, `IDEXPIRED`, `RESULTEXPIRED` or `WRONGTYPE`.
+Any other error, such as `NOSCRIPT`, appears in the message of the `OutcomeUnknownError`. Resolve the ID in that case. A write that has run and failed gives the same error in every run.
+A `resolve` that is refused or gets no answer also raises `OutcomeUnknownError`, with the same request ID.
+
+After a call is refused, times out, has an unknown outcome or is `FENCED`, the later writes on its partition are not sent, and raise a `RefusedError` or a `DeadlineExceededError`.
+Another run of the stage leaves out the writes that have applied, and a single write with a `CommandError`, because a script can write before it fails.
+It does send one again after `NOSCRIPT`, `NOAUTH`, `WRONGPASS`, `NOPERM`, `FENCED`, `IDCONFLICT`, `READONLY`, `ERR namespace_not_found`, `ERR invalid_argument` or a rejected action.
+A script's own error should therefore start with none of the sidecar's codes, except for a plain `ERR`, and should not be `ERR max number of clients reached`.
+A read keeps its result if a write follows it on its partition, and so does an error once that write may have applied.
+An error describes the runs of its own stage. To learn the outcome of an earlier stage with the same saved request ID, run the transaction until it succeeds, or resolve the ID.

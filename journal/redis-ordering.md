@@ -160,3 +160,18 @@ Many sidecars with few round trips each still batch, and were not measured.
 
 A batch depends on request records, so it is atomic only while those are kept. If a shard is unavailable for over 24 hours between the decision and its release, both IDs have expired, and recovery
 cancels a write whose successors may be visible. No client has had a reply for that write. Opaque IDs would prevent it, at the cost of a permanent record for every batched write.
+
+## Where a batch and a pipeline end
+
+A batch locks its partitions, and then takes effect at one moment. Other operations on them, through any interface, wait for about two commits, and take precedence over the next batch.
+It can include reads, transactions and [scripts that run on a leader](../docs/redis-scripts.md#how-a-script-runs). It ends before `KVGATE.ONCE`, a watched transaction, a command above 64 KiB, and a
+script or transaction whose partition it already has. A connection whose partitions other pipelines keep locking falls back to one round trip for each change of partition, as do all while more than four round trips of the sidecar are in progress, and until the cluster has entry version 5.
+
+The protocol does not mark the end of a pipeline. The sidecar takes it to be all that arrives before the failure is answered, and all that follows without
+a pause. Next to a part of 4 KiB or more, a pause is 25 ms without input, and shorter gaps may add up to 100 ms. The refusal of such a part waits that long. For an order that holds through any pause of the
+sender, wait for the reply of the earlier write, or use a transaction.
+
+If such a client closes a connection without reading all replies, as when the sidecar or the client itself has stalled, the sidecar does not run the resend. Its commands get
+`OUTCOMEUNKNOWN` without a request ID, so read their keys. A pipeline of 4 KiB or more then ends with a line that is not valid RESP, and the client reconnects.
+A resend is the next pipeline within a minute from the same host that has the same first write without a request ID, and the same 256 bytes after it. If the client had waited for 80% of its timeout, so is every
+such pipeline for one more timeout, which can refuse another caller's identical write.

@@ -178,3 +178,20 @@ save the second read and the wake-ups, by the profile about a quarter of the sid
 A `GET` of an absent key must show that the key is no hash, which is a scan, and the scans of Redis commands never used the caches. A pipeline of 100 such `GET` took 1.15 ms, and one of
 cached keys 0.54 ms. They now share the partition cache with the SDK's scans, which also serves `HGETALL` and `HLEN`. An entry takes about 600 bytes, so a range is recorded only at the second read of its key.
 On another machine, absent keys then took 0.77, 0.64 and 0.58 ms, and cached ones 0.69, 0.67 and 0.60.
+
+## What a refused command disables
+
+| Refused command | What fails | Until |
+| --- | --- | --- |
+| `SELECT` of a database other than 0 | Every command with a key | `SELECT 0` |
+| `AUTH`, or `HELLO` with `AUTH` | Every command with a key | A successful `AUTH` or `HELLO` with `AUTH` |
+| `WATCH` | The next `EXEC`, with `EXECABORT` | That `EXEC`, `DISCARD` or `UNWATCH`. redis-py sends none after a refused `WATCH`, so the connection's next transaction aborts once; run it again |
+| `MULTI` | Every command with a key, and `EXEC` | `EXEC` or `DISCARD` |
+| `CLIENT TRACKING` | Every command with a key | `CLIENT TRACKING OFF` |
+| `KVGATE.ORDERING`, `KVGATE.ACTION`, `KVGATE.CLIENTTIMEOUT` | Every command with a key | It succeeds |
+| `KVGATE.CROSSPARTITION` | Commands with keys in several partitions | It succeeds |
+| `RESET`, or an unknown command that starts with `KVGATE.` | Every command with a key | `RESET` |
+| `CLIENT REPLY OFF` or `SKIP` | The connection closes | |
+
+A refused protocol version in `HELLO` fails nothing, because clients then continue in RESP2. Neither does `AUTH password` on a
+sidecar without passwords.

@@ -206,3 +206,17 @@ but the cause of the rise was not found. The run ends 20 s after the burst and n
 
 Two later runs had the same rate and no burst. Their baseline p99 was 463 and 369 ms, with 6% and 1% of steal time, against 190 ms in the run that missed. The highest p99 of 0.75 s ranged from 204 to 582 ms in one
 and from 129 to 399 ms in the other, though both passed. So the rise to 350 ms is within what this machine shows without a burst.
+
+## The thresholds
+
+The sidecar's own limit applies only while more than 128 pipelines wait for the cluster. It is reached when those beyond add
+1/16 of `--timeout`, which is 125 ms by default, to the wait for a reply. So `redis-benchmark` at full speed gets no refusal, unless the cluster itself sheds or you
+give it hundreds of connections with long pipelines. For named actions it also applies from 8 waiting pipelines on, to the part of their wait beyond an eighth of `--timeout`.
+
+The sidecar also limits the operations that wait for the cluster, at first to 131,072. The limit halves, down to 4,096, while round trips take over a quarter of `--timeout`, and grows while they take
+under an eighth. At the limit, a new pipeline is refused unless it is shorter than half of an equal share.
+
+While new commands keep arriving on a shared connection, one that has waited for 3/4 of `--timeout` gets `OVERLOADED`, with all behind it. A bulk load is exempt:
+a pipeline that arrives within half that time, gets 16 MiB ahead, or comes on a connection that has only sent blocks of 4 KiB or more, as from a program that feeds `redis-cli --pipe`.
+So are redis-py, go-redis and any connection with a declared [client timeout](../docs/redis.md#client-timeouts), including none.
+A loader that flushes each command, such as `python -u`, looks like a shared connection, so start it with `KVGATE.CLIENTTIMEOUT 0`.

@@ -99,3 +99,47 @@ Choosing for each flush by the log's recent sync time might keep the gain, and w
 | The entry carries each write's digest | 35 µs | A new field of every operation, for 1% |
 | Fewer Pebble keys per write | 50 µs | A write has two, its row and its record, and a lookup by ID needs the second. The shard's state is written once per drain |
 | A flat table for the touch hashes | 10 µs | |
+
+## The engine's settings
+
+| Setting | Value |
+| --- | --- |
+| Row cache | Up to a sixth of the cache. It holds rows of up to 36 KiB that were read, and absent keys; commits keep it current |
+| Partition cache | A quarter of the cache, and what the row cache leaves. A request with three or more uncached gets of one partition loads all of it, up to 1,024 rows and 512 KiB. So does an uncached Redis read of three or more fields, strings or list elements. The first page of a scan leaves its key range there, up to 256 rows and 256 KiB. It holds one range per partition, with values of up to 128 KiB, and commits keep it current |
+| Memtable | An eighth of the cache, from 64 KiB to 128 MiB, and at most a 100th of the file system. Memtables count against the rest of the cache |
+| Write buffers | A quarter of a memtable for all shards together. One is full at a 32nd of that |
+| Block cache | What the other caches, the write buffers and the memtables leave. Each of its shards is large enough for any table's Bloom filter |
+| Tables | They double in size from level to level, up to the size of a memtable or a 320th of the file system |
+| Blocks | 16 KiB, and 8 KiB for the index, with Pebble's fastest compression. `--zstandard` selects Zstandard for the last level |
+| Partition fingerprints | The index entry of a block has the lowest byte of each row hash in it, unless there are over 32, as the property `kvgate.partitions`. Once the tables exceed the cache, a scan of a partition skips the other blocks, so its reads hardly grow with the levels |
+| Bloom filters | 10 bits per key. Reads use only as many as fit in a quarter of the block cache: they first ignore the last level's, and then the levels above it get fewer bits, from the bottom up |
+| Levels | Level 0 is compacted at 5 sublevels. Each level below it is up to 5 times as large as the one above |
+| Flushes and compactions | They share one budget of bytes per second, which grows with the write rate and the compaction debt. After a burst the budget falls with the write rate, so the debt is repaid gradually. They pause for each phase of a garbage collection. They run at full speed on an idle node, and before writes would be shed |
+| Concurrent compactions | 1, rising with the backlog to a quarter of the cores (at least 2, at most 8) |
+
+The depth of level 0, in sublevels, is the largest number of its tables that contain one key. Pebble chooses compactions by the same measure,
+so a compaction is due in every state that refuses writes.
+
+| Event | Effect |
+| --- | --- |
+| Level 0 has a long chain of tables that overlap only their neighbors | The store compacts the chain, because each of its tables slows uncached reads |
+| Range tombstones in the memtable cover as many bytes on disk as a memtable holds, or number 1,024 | The memtable is flushed, so that compactions can free the space |
+| Level 0 stays deeper than 8 sublevels | Compactions are behind. If a peer is behind too, or down, the node sheds new actions above the write rate that it can sustain, which holds level 0 near 14 sublevels. Its snapshots slow down |
+| 4 memtables in use, or 24 sublevels in level 0 | The store reports write pressure, and the node refuses every write |
+| 6 memtables, or 36 sublevels | Commits wait |
+| A flush or compaction runs out of disk space or file descriptors | It is retried; reads continue |
+| Any other background I/O error, a failed manifest write, or corruption | The store stops and modifies no further file |
+
+## The cost of single operations
+
+`go test ./internal/kv -run '^$' -bench .`, on one goroutine of an 8-vCPU AMD EPYC machine, three runs. The store holds 250,000 rows
+of 200 B and 1 KB. Times exclude background work.
+
+| Operation | Time |
+| --- | --- |
+| Get, 50 per read, data in the cache | 0.6 µs |
+| Get, 64 MiB cache | 7.3–8.2 µs |
+| Scan of 20 rows, data in the cache | 4.2–5.1 µs |
+| The same, 64 MiB cache | 46–51 µs |
+| Put of 1 KB with a request ID, 1 or 16 per batch | 6.6–7.4 µs |
+| Lookup by opaque ID alone, over the whole hash range with 500,000 records | 23–36 ms |
