@@ -75,3 +75,6 @@ Each of the eight worst intervals of each run had 2 to 12 CPUs of steal time.
 | 8302 | 130 | 61 | 28.25 | 0.97 | 1.19 |
 
 Saturated `chat` on 4 vCPUs served 214, 205 and 208 thousand calls/s before the changes, and 213, 213 and 195 after, in alternating runs of 10 s.
+
+`failover --rate 350` on 4 vCPUs of a busy machine, at about half of their saturated rate, had gaps of at most 38 ms after a kill and 248 ms after a pause, in three runs. One of them refused 23 of 12,472 actions, which was not traced.
+Two runs of the earlier build had 36 and 216 ms, and refused nothing.
