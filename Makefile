@@ -130,7 +130,7 @@ lint-packages: packages ## Lint and type-check the Python and JavaScript of clie
 	clients/node/node_modules/.bin/eslint --max-warnings 0 --config clients/node/eslint.config.js examples/chat/node
 	clients/node/node_modules/.bin/tsc --project examples/chat/node
 
-known-issues: $(TOOLS)/python/bin/mypy $(TOOLS)/peers/valkey-server ## Run the expected failures of the README: ARGUMENTS='redis --control'; needs micromamba
+known-issues: $(TOOLS)/python/bin/mypy $(TOOLS)/peers/valkey-server ## Run the scripts of docs/known-issues.md: ARGUMENTS='redis --control'; needs micromamba
 	PATH="$(TOOLS)/peers:$$PATH" $(TOOLS)/python/bin/python -B test/knownissues/run.py $(ARGUMENTS)
 
 lint-known-issues: $(TOOLS)/python/bin/mypy ## Lint the scripts of test/knownissues

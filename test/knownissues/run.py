@@ -1,4 +1,4 @@
-"""Run the scripts of the README's known issues side by side, and report each that does not fail as expected.
+"""Run the scripts of docs/known-issues.md side by side, and report each that does not fail as expected.
 
 A script starts its own cluster. While its bug shows, it exits with 1 after a line that starts with "BUG". It exits
 with 0 if not, or with --control, which leaves the trigger out. The scripts in overload/ need all of 32 idle cores,
