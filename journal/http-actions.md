@@ -55,6 +55,17 @@ On 32 vCPUs, one run each with a burst of 8 s, before the rule on partitions:
 
 The others' p99 rises with the goodput, as it does with named actions: storage then runs at 91% of its CPUs, and the first second of the burst decides a p99 over 8 s.
 
+The final build, with the controller's later changes, in one run each. The first two had the full periods, and the last two a burst of 8 s and only 3 s after it.
+
+| Scenario and rate | Steal, s | Broken | Goodput | Others' p99 ratio | Refusal p99, ms | Concurrency ratio afterwards |
+| --- | --- | --- | --- | --- | --- | --- |
+| `overload-http-tenant`, 1,600 | 13 | 8.1% | 0.88 | 1.84 | 11 | Within 2 |
+| `overload-http-flood`, 533 | 0.8 | 6.9% | 1.23 | 3.15 | 2,007 | Within 2 |
+| `burst-http-retries`, 1,100 | 0.9 | 6.8% | 1.54 | | 108 | 2.06 |
+| `burst-http`, 1,100 | 0.4 | 0 | 1.85 | | 58 | Within 2 |
+
+The earlier quiet run of `burst-http-retries` had a ratio of 2.51. Retiring by refusals may delay the rebalancing in those first seconds; no run had the full period after the burst.
+
 ## What remains
 
 **1% is out of reach without the headers.** Between two steps the connection is idle in the pool. A refusal that ends then puts its connection on top, and a new action that arrives then takes this one.

@@ -35,3 +35,15 @@ The viewers run in the generator's process, and the last two runs were invalid b
 | HTTP | 4 | 1.8 | 1.1, 256 | 21; 182; 20 to 68 | 153 |
 | HTTP | 1 | 4.0 | 2.8, 1,982 | 24; 664; 28 to 49 | 184 |
 | HTTPS | 1 | 24 | 2.7, 7,700 | 31; 807; 39 to 75 | 194 |
+
+The final build, in the same order of columns. The first three runs had 52 s of steal time in all, and the last two 4 s. The third and the last were invalid, as above.
+
+| Viewers | Gateways | Start, s | Delay p50, p99, ms | Action p99 before, in the first second, and later, ms | Peak RSS, MiB |
+| --- | --- | --- | --- | --- | --- |
+| SDK | 4 | 2.2 | 1.2, 4.5 | 32; 87; 23 to 56 | 134 |
+| HTTP | 4 | 2.7 | 1.1, 4.0 | 24; 196; 22 to 54 | 152 |
+| HTTP | 1 | 4.5 | 8.5, 2,023 | 32; 676; 31 to 118 | 187 |
+| SDK | 4 | 2.0 | 1.0, 2.5 | 21; 61; 21 to 36 | 142 |
+| HTTP | 4 | 1.4 | 1.1, 4.5 | 22; 614; 20 to 55 | 151 |
+
+The p99 of 2 s on one gateway was not traced. The effect of the first second was not separated from the generator's own 10,000 dials.
