@@ -21,10 +21,12 @@ const (
 var processCollections atomic.Pointer[collectionMonitor]
 
 // YieldToCollections makes all background work of the process wait while the garbage collector marks or sweeps, so that
-// requests compete with only one of the two (journal/late-windows.md). A process that runs in virtual time must not call it.
-func YieldToCollections() {
+// requests compete with only one of the two (journal/late-windows.md). It lasts until stop.
+// A process that runs servers in virtual time must not call it.
+func YieldToCollections() (stop func()) {
 	samples := []metrics.Sample{{Name: gcPauseMetric}}
 	processCollections.Store(newCollectionMonitor(func() uint64 { return countGCPauses(samples) }))
+	return func() { processCollections.Store(nil) }
 }
 
 // WaitForCollection returns once the garbage collector's latest phase has probably ended.

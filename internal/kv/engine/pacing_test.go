@@ -1,12 +1,15 @@
 package engine
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kiwave/kvgate/internal/background"
 )
 
 const pacedMemTableBytes, pacedFileBytes = 64 << 20, 8 << 20
@@ -120,4 +123,32 @@ func TestSleepingFlushWakesWhenMemTablesAccumulate(t *testing.T) {
 	if duration := test.measureJobDuration(t); duration != delay {
 		t.Errorf("duration=%s, expected %s", duration, delay)
 	}
+}
+
+func TestOnlyAPacedJobWaitsForACollection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer background.YieldToCollections()()
+		p := newPacer(newPressureMonitor(pacedMemTableBytes), 2)
+		p.pressure.publishStatus(&pressureStatus{})
+		file, err := pacingFS{vfs.NewMem(), p}.Create("table", compactionWriteCategory)
+		requireNoError(t, err)
+		checkWait := func(state string, expectsWait bool) {
+			time.Sleep(time.Second)
+			runtime.GC()
+			start := time.Now()
+			_, err := file.Write([]byte{0})
+			requireNoError(t, err)
+			if wait := time.Since(start); (wait > 10*time.Millisecond) != expectsWait {
+				t.Errorf("%s: wait=%s after a collection, expected a wait=%t", state, wait, expectsWait)
+			}
+		}
+		checkWait("idle store", false)
+		p.recordCall(0)
+		p.updateBudget(time.Second)
+		checkWait("busy store", true)
+		p.compactionWaiterCount.Add(1)
+		checkWait("urgent job", false)
+		p.compactionWaiterCount.Add(-1)
+		checkWait("later collection", true)
+	})
 }
