@@ -78,3 +78,14 @@ Saturated `chat` on 4 vCPUs served 214, 205 and 208 thousand calls/s before the 
 
 `failover --rate 350` on 4 vCPUs of a busy machine, at about half of their saturated rate, had gaps of at most 38 ms after a kill and 248 ms after a pause, in three runs. One of them refused 23 of 12,472 actions, which was not traced.
 Two runs of the earlier build had 36 and 216 ms, and refused nothing.
+
+`kvbench run failover` then alternated between 900bfd96 and a build with these changes, on 28 vCPUs. Each run searches for its own rate, so the p99 is comparable only in the second round. It was higher
+with the changes in all three; the later hedges are the suspected cause.
+
+| | 900bfd96 | With the changes |
+| --- | --- | --- |
+| Actions/s | 3,162, 3,553, 3,180 | 3,558, 3,555, 3,578 |
+| Gap after a kill; after a pause, ms | 77, 42, 68; 223, 244, 228 | 80, 53, 64; 219, 214, 201 |
+| Action p99, ms | 121, 126, 125 | 178, 156, 212 |
+| Refused actions | 0, 64, 0 | 0, 0, 0 |
+| Steal time, s | 37, 8, 31 | 72, 26, 18 |
