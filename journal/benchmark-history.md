@@ -1,6 +1,40 @@
 # Benchmark history
 
-The raw runs behind [Benchmarks](../docs/benchmarks.md), with their commits, newest first. 8f21311 is the last release.
+The raw runs behind [Benchmarks](../docs/benchmarks.md), with their commits, newest first.
+
+## Bursts at 4f3d2d0d
+
+Commit 4f3d2d0d and beb1449a ran `kvbench run burst --rate 1534` alternately, with the seeds 770101 to 770103. The baseline load is 920 actions/s.
+The first run of beb1449a had the most steal time, so these runs do not show a lower p99. No run had a wrong answer or a broken action.
+
+| Figure | 4f3d2d0d | beb1449a | Target |
+| --- | --- | --- | --- |
+| Recovery, s | 0.75, 0.75, 1 | 0.75, 0.75, never | 2: met |
+| Baseline action p99, ms | 38, 37, 28 | 58, 32, 40 | Half of beb1449a's: **missed** |
+| Action p99 from 30 to 60 s after the burst, ms | 31, 36, 28 | Not reported | |
+| Goodput in the burst, over the given capacity | 1.04, 1.10, 1.03 | 0.98, 1.15, 1.03 | 0.9: met |
+| Refusal p99, ms | 0.5 | 0.4 to 0.5 | 10: met |
+| Most CPUs that the host withheld | 0.10, 0.17, 0.11 | 0.66, 0.03, 0.16 | |
+
+## beb1449a against bddeed1
+
+These runs used the commands of [Throughput and latency](../docs/benchmarks.md#throughput-and-latency).
+**beb1449a misses the throughput and latency targets.** Its saturated throughput is that of release bddeed1, which had 1.1 to 1.3 times that of 8f21311 on 3 storage nodes,
+and 1.25 to 1.5 times on 24. Against bddeed1, an action takes 1 to 1.6 ms longer, and a call at 1,000 actions/s takes 13% more server CPU.
+
+The two versions ran alternately, three times each, each driven by its own kvbench. A cell has the median, with the range in parentheses. No run had a wrong answer or a failed action.
+
+| Figure | beb1449a | bddeed1 | Floor | Target |
+| --- | --- | --- | --- | --- |
+| Saturated, 3 storage nodes, million calls/s | 1.24 (1.20 to 1.28) | 1.22 (1.17 to 1.27) | 2.70 | Twice 8f21311: **missed** |
+| Its server CPU per call, µs | 15.2 (14.7 to 15.8) | 15.1 (14.7 to 15.9) | 6.3 | |
+| Its client CPU per call, µs | 4.7 (4.6 to 4.9) | 4.8 (4.7 to 4.9) | | |
+| Saturated, 24 storage nodes, million calls/s | 0.80 (0.76 to 0.81) | 0.82 (0.75 to 0.84) | 1.61 | Twice 8f21311: **missed** |
+| Its server CPU per call, µs | 27.4 (27.3 to 28.0) | 26.9 (26.1 to 29.2) | 14.5 | |
+| Unloaded action p50, ms | 13.3 (13.2 to 14.4) | 11.7 (11.6 to 13.8) | 5.1 | 7: **missed** |
+| Action p50 at 1,000 actions/s, ms | 17.5 (17.4 to 17.5) | 16.5 (16.2 to 16.9) | | |
+| Action p99 at that rate, ms | 25.7 (24.8 to 25.9) | 24.7 (24.2 to 24.8) | | |
+| Server CPU per call at that rate, µs | 34.7 (34.6 to 35.0) | 30.7 (29.0 to 33.5) | | |
 
 ## Bursts at fa4df95
 

@@ -131,3 +131,22 @@ The same build alternated with beb1449a, each with its own `kvbench`. A cell has
 **What stands in the way.** Both capacity targets and the unloaded one are missed. At 2M calls/s the 27 cores that the kernel keeps busy have 4.0 ms for an action, and it takes about 5.4: 2.9 in storage with level 0 compressed, 1.2 in the gateways
 and 1.3 in the generator. Storage is at 2.5 times its estimated floor, [evenly over its subsystems](storage-cost.md#by-subsystem). The declarations save little on three nodes, where a stage asks at most three anyway.
 Their 3M calls/s would leave 2.7 ms, which the gateways and the generator nearly take by themselves.
+
+## 6f19b6b1 against beb1449a
+
+[Benchmarks](../docs/benchmarks.md#throughput-and-latency) has all three rounds. In the third the host withheld 3 to 11 cores from 6f19b6b1, and in the first up to 0.6 from either version.
+This table has the second, in which it withheld at most 0.05. It is one pair of runs, and nothing was profiled.
+
+| | 6f19b6b1, `chat` | beb1449a, `chat` | 6f19b6b1, `chat-declared` |
+| --- | --- | --- | --- |
+| Saturated, 3 storage nodes: million calls/s | 1.33 | 1.32 | 1.44 |
+| Its CPU per call in the servers; in the generator, µs | 14.7; 4.4 | 14.0; 4.6 | 13.3; 4.3 |
+| Saturated, 24 storage nodes: million calls/s | 0.89 | 0.87 | 1.23 |
+| Its CPU per call in the servers; in the generator, µs | 25.6; 4.4 | 25.6; 4.7 | 17.3; 4.3 |
+| Unloaded: action p50, ms; server CPU per call, µs | 11.4; 66 | 11.5; 59 | Not measured |
+| 1,000 actions/s: action p50; p99, ms | 14.3; 20.6 | 15.0; 22.4 | Not measured |
+
+- The work on the cost per call does not show in undeclared `chat`: the servers spend as much as before, at 2.3 times the floor on 3 nodes. Unloaded they spent more in every round: 66, 66 and 102 µs against 63, 59 and 53.
+- The declarations remove a third of the servers' cost on 24 nodes and a tenth on 3, with cache hit ratios of 0.91 and 0.98.
+- `burst` did gain. [In three rounds with little steal time](../docs/benchmarks.md#bursts-against-beb1449a), f1a6f77b had 8 to 27% more goodput and a baseline p99 that was 8 to 43% lower.
+  Its refusal p99 rose from 0.45 to 0.8 ms. These runs do not say which change caused either.
