@@ -198,3 +198,13 @@ A cluster of beb1449a with 250,000 rows was rebuilt eight more times, node by no
 - The bound counts only the process's own CPU time, so it is too high on a machine that other programs keep busy. With every process on the same 4 CPUs, two runs of the final rules gave 156 and 165 MB/s, at 4.5 and 1.4 times the p99.
 - A restart of either node, or a longer outage of the link, starts the shard's transfer again.
 - A snapshot reads through the block cache. Pebble's iterators have no option to bypass it.
+
+## The finished rule against 900bfd96
+
+`kvbench run rebuild --users 18000 --rate 500` alternated on a quiet 32-vCPU machine. Runs were stopped after 92 s, and the ratio of the p99 was not recorded.
+
+| | 900bfd96 | f2724360 |
+| --- | --- | --- |
+| Under load, MB/s | 17 when stopped, 17 when stopped, 77 | 241, 226, 228 |
+| Idle, MB/s | Not recorded twice, 494 | 560, 439, 418 |
+| Steal time, s | 0.6, 0.5, 14 | 0.2, 11, 0.3 |
