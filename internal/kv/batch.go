@@ -65,7 +65,8 @@ type Batch struct {
 
 // applyState is the part of a Batch that outlasts the commit of a part.
 type applyState struct {
-	allowsParts bool
+	// isPartFull is nil unless AllowParts has been called.
+	isPartFull func(memoryBytes int) bool
 	// previousIndex and previousTerm are those of the entry before the current one.
 	previousIndex, previousTerm uint64
 	// ttlStartMs is the time at which the TTLs of the current command start.

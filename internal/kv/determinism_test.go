@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -11,8 +10,6 @@ import (
 )
 
 var determinismSeedCount = flag.Int("determinism.seeds", 12, "number of logs in TestApplyDependsOnlyOnLog")
-
-var errInterrupted = errors.New("interrupted between two parts")
 
 // A replicaPair applies one log to two stores. The reference applies each entry alone and reclaims nothing. The subject
 // does at random everything that a replica decides for itself.
@@ -38,23 +35,22 @@ func (p *replicaPair) extendLog() {
 // applyBatch applies the next entries to the subject, or crashes it inside one of them.
 func (p *replicaPair) applyBatch() {
 	store, batch, first := p.subject.store, p.subject.shard.NewBatch(), int(p.subject.shard.State().AppliedIndex)
-	batch.AllowParts()
-	store.partBytes, store.afterPart = chooseFrom(p.logGenerator, 1, 50_000, 0, 0), func() error {
-		if p.IntN(30) == 0 {
-			return errInterrupted
-		}
-		return nil
+	partBytes := chooseFrom(p.logGenerator, 1, 50_000, fullPartBytes, fullPartBytes)
+	interruption := partInterruption{
+		isPartFull: func(memoryBytes int) bool { return memoryBytes >= partBytes },
+		isLastPart: func() bool { return p.IntN(30) == 0 },
 	}
+	batch.AllowParts(interruption.shouldCommit)
 	for offset, command := range p.log[first:min(first+1+p.IntN(12), len(p.log))] {
 		results, err := batch.Apply(uint64(first+offset+1), 1, command, p.IntN(2) == 0)
-		if errors.Is(err, errInterrupted) {
+		requireNoError(p.t, err)
+		if interruption.hasOccurred {
 			if p.IntN(4) > 0 {
 				requireNoError(p.t, store.Flush())
 			}
 			p.subject = p.subject.crash()
 			return
 		}
-		requireNoError(p.t, err)
 		p.compareResults(first+offset, results)
 	}
 	requireNoError(p.t, batch.Commit())

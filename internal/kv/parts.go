@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -13,8 +12,8 @@ import (
 const (
 	// fullBatchBytes ends a batch between two entries.
 	fullBatchBytes = 16 << 20
-	// defaultPartBytes ends it between two operations. No entry of puts reaches it.
-	defaultPartBytes = 48 << 20
+	// fullPartBytes ends it between two operations. No entry of puts reaches it.
+	fullPartBytes = 48 << 20
 )
 
 // An entryCursor is the position in an entry of which parts are committed. Each part is a batch with the previous entry's
@@ -25,11 +24,14 @@ type entryCursor struct {
 	progress entryProgress
 }
 
-// AllowParts lets Apply commit the batch so far when an entry grows too large for memory. All its entries must be committed in the log,
-// or belong to a pending reconfiguration.
-func (b *Batch) AllowParts() {
-	b.allowsParts = true
+// AllowParts lets Apply commit the batch so far between two operations of an entry, whenever isPartFull accepts the batch's
+// memory. All its entries must be committed in the log, or belong to a pending reconfiguration.
+func (b *Batch) AllowParts(isPartFull func(memoryBytes int) bool) {
+	b.isPartFull = isPartFull
 }
+
+// IsPartFull is the argument of AllowParts that bounds the memory of an entry.
+func IsPartFull(memoryBytes int) bool { return memoryBytes >= fullPartBytes }
 
 // IsFull reports whether the batch should be committed before another entry is applied.
 func (b *Batch) IsFull() bool {
@@ -76,7 +78,7 @@ func (b *Batch) setCursorRow(row layout.Row) {
 // commitPartIfFull must be called between two operations. No part follows a discard, which deletes the entry's fragments.
 func (b *Batch) commitPartIfFull() error {
 	shard := b.shard
-	if !b.allowsParts || b.progress.OperationCount == 0 || b.discard != nil || b.estimateMemoryBytes() < cmp.Or(shard.store.partBytes, defaultPartBytes) {
+	if b.isPartFull == nil || b.progress.OperationCount == 0 || b.discard != nil || !b.isPartFull(b.estimateMemoryBytes()) {
 		return nil
 	}
 	kept, index, term := b.applyState, b.state.AppliedIndex, b.state.AppliedTerm
@@ -94,8 +96,5 @@ func (b *Batch) commitPartIfFull() error {
 	*b = *shard.NewBatch()
 	b.view.auxiliary.view = &b.view
 	b.applyState, b.state.AppliedIndex, b.state.AppliedTerm = kept, index, term
-	if err == nil && shard.store.afterPart != nil {
-		err = shard.store.afterPart()
-	}
 	return err
 }

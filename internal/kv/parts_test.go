@@ -15,6 +15,22 @@ func (f *fixture) requireStoreFormat(expected uint64) {
 	}
 }
 
+// A partInterruption lets no part follow the one that isLastPart selects, by default the first. Dropping the batch then
+// leaves the store as a crash after that part does.
+type partInterruption struct {
+	isPartFull  func(memoryBytes int) bool
+	isLastPart  func() bool
+	hasOccurred bool
+}
+
+func (i *partInterruption) shouldCommit(memoryBytes int) bool {
+	if i.hasOccurred || !i.isPartFull(memoryBytes) {
+		return false
+	}
+	i.hasOccurred = i.isLastPart == nil || i.isLastPart()
+	return true
+}
+
 func TestOversizedEntryIsCommittedInPartsAcrossCrashes(t *testing.T) {
 	skipIfShort(t)
 	const requestCount = 40
@@ -27,15 +43,14 @@ func TestOversizedEntryIsCommittedInPartsAcrossCrashes(t *testing.T) {
 		command.Requests = append(command.Requests, f.newCommand(newProgram(0, fmt.Sprintf("setrange k%d 4194303 x", index)), newProgram(0, "incr count")).Requests...)
 	}
 	for partCount := 0; ; partCount++ {
-		f.store.afterPart = func() error { return errInterrupted }
-		batch := f.shard.NewBatch()
-		batch.AllowParts()
+		batch, interruption := f.shard.NewBatch(), partInterruption{isPartFull: IsPartFull}
+		batch.AllowParts(interruption.shouldCommit)
 		if count, err := batch.TakeFragments(func([]byte) {}); err != nil || count != 1 {
 			t.Fatalf("fragment_count=%d and error=%v after %d parts, expected the fragment", count, err, partCount)
 		}
 		_, err := batch.Apply(2, 1, command, false)
-		if !errors.Is(err, errInterrupted) {
-			if requireNoError(t, err); !batch.IsFull() || partCount != requestCount*wire.MaxValueBytes/defaultPartBytes {
+		if requireNoError(t, err); !interruption.hasOccurred {
+			if !batch.IsFull() || partCount != requestCount*wire.MaxValueBytes/fullPartBytes {
 				t.Fatalf("part_count=%d and is_full=%t for %d values of 4 MiB", partCount, batch.IsFull(), requestCount)
 			}
 			requireNoError(t, batch.Commit())
@@ -68,11 +83,10 @@ func TestSnapshotEndsPartialEntry(t *testing.T) {
 	source, target := newVersionedFixture(t, wire.EntryVersion3), newVersionedFixture(t, wire.EntryVersion3)
 	puts := []*wire.Operation{newPut("p", "a", ""), newPut("p", "b", "")}
 	source.apply(puts...)
-	target.store.partBytes, target.store.afterPart = 1, func() error { return errInterrupted }
-	batch := target.shard.NewBatch()
-	batch.AllowParts()
-	if _, err := batch.Apply(2, 1, target.newCommand(puts...), false); !errors.Is(err, errInterrupted) {
-		t.Fatalf("error=%v, expected an interruption", err)
+	batch, interruption := target.shard.NewBatch(), partInterruption{isPartFull: func(int) bool { return true }}
+	batch.AllowParts(interruption.shouldCommit)
+	if _, err := batch.Apply(2, 1, target.newCommand(puts...), false); err != nil || !interruption.hasOccurred {
+		t.Fatalf("error=%v, expected an interruption after a part", err)
 	}
 	requireNoError(t, target.installChunks(source.shard.State(), source.readChunks(1<<10)))
 	if shard := target.crash().shard; shard.cursor != nil || shard.State().AppliedIndex != source.shard.State().AppliedIndex {

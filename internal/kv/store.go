@@ -63,9 +63,6 @@ type Store struct {
 	// destructionCount counts the shards whose deletion may be visible but is not durable.
 	destructionCount atomic.Int64
 	format           storeFormat
-	// Tests set partBytes to replace defaultPartBytes, and afterPart to interrupt an entry between two parts.
-	partBytes int
-	afterPart func() error
 }
 
 // Open opens the store in directory, and creates it if necessary.

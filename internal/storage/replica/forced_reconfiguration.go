@@ -134,7 +134,7 @@ type forcedBatch struct {
 
 func (b *forcedBatch) startBatch() {
 	b.Batch = b.shard.NewBatch()
-	b.AllowParts()
+	b.AllowParts(kv.IsPartFull)
 	b.SetPendingReconfiguration(b.request)
 }
 
