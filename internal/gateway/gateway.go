@@ -51,7 +51,7 @@ type Config struct {
 	Admission admission.Config
 	// MaxParkTime is how long an operation waits for a usable leader. The default is 1 s.
 	MaxParkTime time.Duration
-	// Reads selects among the ways to read.
+	// Reads has the policies of reads.
 	Reads ReadConfig
 	// CacheBytes bounds the rows that the gateway caches for declared prefixes. 0 selects DefaultCacheBytes.
 	CacheBytes int64
@@ -136,6 +136,7 @@ func New(config Config) (*Gateway, error) {
 	}
 	config.Seeds = slices.Clone(config.Seeds)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Reads = config.Reads.withDefaults()
 	config.MaxParkTime = cmp.Or(config.MaxParkTime, time.Second)
 	if config.Network == nil {
 		config.Network = transport.TCP

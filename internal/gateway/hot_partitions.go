@@ -13,17 +13,33 @@ import (
 
 // HotPartitionPolicy selects the partitions of which the gateway keeps a snapshot. Every read of a snapshot is
 // validated by two replicas, so the policy never affects a result. See journal/quorum-reads.md.
-type HotPartitionPolicy int
+type HotPartitionPolicy interface {
+	// ShouldSample is called once for each request.
+	ShouldSample() bool
+	// IsHot reports whether a partition with sampleCount samples in the current window gets a snapshot.
+	IsHot(sampleCount int) bool
+	// ShouldValidate reports whether a request uses the snapshot. isLeaderAsked is set if the partition's leader gets a frame anyway.
+	ShouldValidate(isLeaderAsked bool) bool
+	// GetLoadBackoff returns the wait for the next load, after failureCount snapshots in a row that were not worth theirs.
+	GetLoadBackoff(failureCount int) time.Duration
+}
 
-const (
-	// HotPartitionsAuto keeps the partitions that have about a tenth of the gateway's calls.
-	HotPartitionsAuto HotPartitionPolicy = iota
-	// HotPartitionsOff keeps none. It is the baseline of measurements.
-	HotPartitionsOff
-	// HotPartitionsEager keeps any partition that is read, and reloads it without a backoff. That costs more
-	// than it saves, and lets the simulation serve many reads from snapshots.
-	HotPartitionsEager
-)
+// SampledHotPartitions keeps the partitions that have about a tenth of the gateway's calls.
+type SampledHotPartitions struct{}
+
+// ShouldSample implements HotPartitionPolicy.
+func (SampledHotPartitions) ShouldSample() bool { return rand.IntN(requestsPerSample) == 0 }
+
+// IsHot implements HotPartitionPolicy.
+func (SampledHotPartitions) IsHot(sampleCount int) bool { return sampleCount == minHotSamples }
+
+// ShouldValidate implements HotPartitionPolicy. More gets in the leader's frame cost less than two validations.
+func (SampledHotPartitions) ShouldValidate(isLeaderAsked bool) bool { return !isLeaderAsked }
+
+// GetLoadBackoff implements HotPartitionPolicy.
+func (SampledHotPartitions) GetLoadBackoff(failureCount int) time.Duration {
+	return computeBackoff(failureCount, minLoadBackoff, maxLoadBackoff)
+}
 
 const (
 	// One call of every requestsPerSample requests is sampled. A partition becomes hot with minHotSamples of a
@@ -75,8 +91,7 @@ func (s *hotPartitionSet) list() []*hotPartition {
 }
 
 func (s *hotPartitionSet) sampleRequest(namespaceID uint32, tasks []task) {
-	isEager := s.policy == HotPartitionsEager
-	if s.policy == HotPartitionsOff || !isEager && rand.IntN(requestsPerSample) != 0 {
+	if !s.policy.ShouldSample() {
 		return
 	}
 	task := &tasks[rand.IntN(len(tasks))]
@@ -92,9 +107,9 @@ func (s *hotPartitionSet) sampleRequest(namespaceID uint32, tasks []task) {
 	}
 	s.window.samples = append(s.window.samples, id)
 	partitions := s.list()
-	if id.hash != 0 && len(partitions) < maxHotPartitions && (isEager || s.window.countSamples(id) == minHotSamples) &&
+	if id.hash != 0 && len(partitions) < maxHotPartitions && s.policy.IsHot(s.window.countSamples(id)) &&
 		!slices.ContainsFunc(partitions, func(partition *hotPartition) bool { return partition.id == id }) {
-		added := &hotPartition{id: id, key: bytes.Clone(task.operation.PartitionKey), isEager: isEager}
+		added := &hotPartition{id: id, key: bytes.Clone(task.operation.PartitionKey), policy: s.policy}
 		s.partitions.Store(new(append(slices.Clone(partitions), added)))
 	}
 	if len(s.window.samples) == samplesPerWindow {

@@ -28,7 +28,7 @@ const (
 type hotPartition struct {
 	id       partitionID
 	key      []byte
-	isEager  bool
+	policy   HotPartitionPolicy
 	snapshot atomic.Pointer[partitionCacheEntry]
 	// loadAt is the gateway's age from which a load may start.
 	loadAt atomic.Int64
@@ -79,8 +79,7 @@ func (e *execution) groupCachedReadsLocked(now time.Time, plan *readPlan, partit
 		return nil
 	}
 	route, snapshot := plan.Cluster.view.table.FindRoute(partition.id.hash), partition.snapshot.Load()
-	if !partition.isEager && e.needsNodeLocked(plan.Cluster.view, route.LeaderNodeID) {
-		// More gets in that frame cost less than two validations.
+	if !partition.policy.ShouldValidate(e.needsNodeLocked(plan.Cluster.view, route.LeaderNodeID)) {
 		return nil
 	}
 	plan.Cluster.probeLateReplicas(route.ShardID, e.namespace.Id)
@@ -184,10 +183,10 @@ func (s *partitionCacheEntry) discard(age time.Duration) {
 func (p *hotPartition) scheduleLoad(age time.Duration, wasUseful bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.failureCount++; wasUseful || p.isEager {
+	if p.failureCount++; wasUseful {
 		p.failureCount = 0
 	}
-	p.loadAt.Store(int64(age + computeBackoff(p.failureCount, minLoadBackoff, maxLoadBackoff)))
+	p.loadAt.Store(int64(age + p.policy.GetLoadBackoff(p.failureCount)))
 }
 
 func (p *hotPartition) cancelLoad() {

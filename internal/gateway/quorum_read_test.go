@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/quota"
+	"github.com/kiwave/kvgate/internal/testing/readpolicy"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // The fake nodes ignore a ReadQuery, as those of the first release do.
 func TestNodeWithoutEvidenceNeverCountsInQuorumRead(t *testing.T) {
-	for _, path := range []ReadPath{ReadPathParallel, ReadPathFollowers} {
-		runWithCluster(t, Config{Reads: ReadConfig{Path: path, HotPartitions: HotPartitionsEager}}, func(t *testing.T, c *fakeCluster) {
+	for pathName, path := range map[string]ReadPath{"parallel": nil, "followers": readpolicy.AddFollowerReads[clusterSample]} {
+		runWithCluster(t, Config{Reads: ReadConfig{Path: path, HotPartitions: readpolicy.EagerHotPartitions{}}}, func(t *testing.T, c *fakeCluster) {
 			c.update(func() { c.ignoresReadQueries = true })
 			c.setIntercept(func(uint64, *wire.Operation) *wire.Result {
 				c.values["answer"] = append(c.values["answer"], 0)
@@ -23,7 +24,7 @@ func TestNodeWithoutEvidenceNeverCountsInQuorumRead(t *testing.T) {
 
 			queryCount, answerCount := c.countQueriesAndOperations()
 			if queryCount < 2 || answerCount < 2 || result.Code != wire.CodeOK || result.Version != uint64(answerCount) {
-				t.Errorf("path=%d: result=%v after query_count=%d, expected the last of %d answers, which is the leader's", path, result, queryCount, answerCount)
+				t.Errorf("path=%s: result=%v after query_count=%d, expected the last of %d answers, which is the leader's", pathName, result, queryCount, answerCount)
 			}
 		})
 	}
@@ -41,7 +42,7 @@ func (c *fakeCluster) countQueriesAndOperations() (queryCount, operationCount in
 }
 
 func TestQuorumReplicasShareTheFramesOfLeaders(t *testing.T) {
-	runWithCluster(t, Config{Reads: ReadConfig{HotPartitions: HotPartitionsOff}}, func(t *testing.T, c *fakeCluster) {
+	runWithCluster(t, Config{Reads: ReadConfig{HotPartitions: readpolicy.NoHotPartitions{}}}, func(t *testing.T, c *fakeCluster) {
 		const requestCount = 20
 		for range requestCount {
 			c.callGateway(newGet(1), newGet(2)).requireCodes(t, wire.CodeNotFound, wire.CodeNotFound)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/testing/readpolicy"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -13,7 +14,7 @@ func TestLaterReadOfKeyFollowsPostponedRead(t *testing.T) {
 	for name, firstScanResult := range map[string]*wire.Result{
 		"full response": {Code: wire.CodeResponseFull}, "reservation": sizeRefusal, "lost leadership": {Code: wire.CodeNotLeader},
 	} {
-		for _, path := range []ReadPath{ReadPathParallel, ReadPathLeader} {
+		for pathName, path := range map[string]ReadPath{"parallel": nil, "leader": readpolicy.AddNoReads[clusterSample]} {
 			runWithCluster(t, Config{Reads: ReadConfig{Path: path}}, func(t *testing.T, c *fakeCluster) {
 				// Each read returns a higher version than the one that executed before it.
 				var version uint64
@@ -27,8 +28,8 @@ func TestLaterReadOfKeyFollowsPostponedRead(t *testing.T) {
 				scan.Type, scan.SortKey, covered.SortKey, uncovered.SortKey = wire.OpScan, []byte("a"), []byte("ab"), []byte("b")
 				response := timedResponse{Response: c.gateway.Execute(t.Context(), newRequest(scan, covered, uncovered))}
 				response.requireCodes(t, wire.CodeOK, wire.CodeOK, wire.CodeOK)
-				if results := response.Results; results[1].Version < results[0].Version || path == ReadPathLeader && results[2].Version != 3 {
-					t.Errorf("%s, path=%d: results=%v, expected only the covered get to follow the scan", name, path, results)
+				if results := response.Results; results[1].Version < results[0].Version || pathName == "leader" && results[2].Version != 3 {
+					t.Errorf("%s, path=%s: results=%v, expected only the covered get to follow the scan", name, pathName, results)
 				}
 			})
 		}

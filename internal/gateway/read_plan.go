@@ -8,28 +8,27 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// ReadPath selects the replicas that get the first attempt of a request without writes. Every path is
-// linearizable, and on every path the followers answer if the leader is late. journal/quorum-reads.md has the
-// measurements.
-type ReadPath int
-
-const (
-	// ReadPathParallel asks the leader for the data and a follower for its term at once.
-	ReadPathParallel ReadPath = iota
-	// ReadPathLeader asks the leader, which then asks a follower. That takes a round trip more, and saves no
-	// CPU. It lets tests serve every read as the fallback and the requests with writes do.
-	ReadPathLeader
-	// ReadPathFollowers asks both followers for the data. It gains nothing while the leader answers, because followers
-	// apply late and recent writes send the read to the leader after all. It lets the simulation serve most
-	// reads from followers.
-	ReadPathFollowers
-)
-
-// ReadConfig selects among the ways to read. Production uses the zero value.
+// ReadConfig has the policies of reads. None of them affects a result. A nil field selects its default.
 type ReadConfig struct {
-	Path          ReadPath
+	// Path defaults to readplan.AddParallelReads.
+	Path ReadPath
+	// HotPartitions defaults to SampledHotPartitions.
 	HotPartitions HotPartitionPolicy
 }
+
+func (c ReadConfig) withDefaults() ReadConfig {
+	if c.Path == nil {
+		c.Path = readplan.AddParallelReads
+	}
+	if c.HotPartitions == nil {
+		c.HotPartitions = SampledHotPartitions{}
+	}
+	return c
+}
+
+// A ReadPath returns plan with the frames for the first attempts of a request without writes. An attempt that gets no frame
+// goes to the leader, which then asks a follower. journal/quorum-reads.md compares the paths.
+type ReadPath func(plan readPlan, attempts []*readplan.Attempt) readPlan
 
 type readPlan = readplan.Plan[clusterSample]
 
@@ -71,7 +70,7 @@ func (e *execution) startQuorumReadsLocked(now time.Time) {
 	g.hotPartitions.sampleRequest(e.namespace.Id, e.tasks)
 	hotPartitions := g.hotPartitions.list()
 	// A write takes longer than a read on any path.
-	mayPair := e.quorum.leaderOnlyCount == 0 && g.config.Reads.Path != ReadPathLeader
+	mayPair := e.quorum.leaderOnlyCount == 0
 	// A snapshot's results would bypass the reservations of a contended tenant.
 	if e.resources.tenant.IsContended(now) {
 		hotPartitions = nil
@@ -141,24 +140,15 @@ func (e *execution) addLeaderlessAttemptLocked(now time.Time, plan *readPlan, at
 // addFirstAttemptsLocked holds the attempts whose reads go to a pair of replicas.
 func (e *execution) addFirstAttemptsLocked(plan *readPlan, attempts []*readplan.Attempt) {
 	for _, attempt := range attempts {
-		if e.addDataLocked(plan, attempt) {
+		plan.Cluster.probeLateReplicas(attempt.Route.ShardID, e.namespace.Id)
+	}
+	*plan = e.gateway.config.Reads.Path(*plan, attempts)
+	for _, attempt := range attempts {
+		if attempt.IsAwaited() {
+			e.setTouchHashesLocked(attempt)
 			e.holdLocked(attempt)
 		}
 	}
-	for _, attempt := range attempts {
-		if attempt.LeaderID != 0 {
-			plan.AddQuorumReplica(attempt)
-		}
-	}
-}
-
-// addDataLocked reports whether it has asked for the data of a first attempt.
-func (e *execution) addDataLocked(plan *readPlan, attempt *readplan.Attempt) bool {
-	if e.gateway.config.Reads.Path == ReadPathFollowers {
-		return e.addEveryReplicaLocked(plan, attempt, false)
-	}
-	plan.Cluster.probeLateReplicas(attempt.Route.ShardID, e.namespace.Id)
-	return plan.AddLeaderData(attempt)
 }
 
 // addEveryReplicaLocked is readplan.Plan.AddEveryReplica with the touch hashes of the attempt's reads.
@@ -166,10 +156,18 @@ func (e *execution) addEveryReplicaLocked(plan *readPlan, attempt *readplan.Atte
 	if !plan.AddEveryReplica(attempt, includesLeaderData) {
 		return false
 	}
+	e.setTouchHashesLocked(attempt)
+	return true
+}
+
+// setTouchHashesLocked does nothing for the leader's data, which its term proves.
+func (e *execution) setTouchHashesLocked(attempt *readplan.Attempt) {
+	if attempt.Source == readplan.SourceLeader {
+		return
+	}
 	for _, index := range attempt.TaskIndexes {
 		attempt.TouchHashes = wire.AppendReadHashes(attempt.TouchHashes, e.tasks[index].operation)
 	}
 	slices.Sort(attempt.TouchHashes)
 	attempt.TouchHashes = slices.Compact(attempt.TouchHashes)
-	return true
 }

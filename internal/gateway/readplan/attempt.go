@@ -56,6 +56,9 @@ type Attempt struct {
 	awaitedCount, awaitedDataCount int32
 }
 
+// IsAwaited reports whether a replica has been asked and has not answered.
+func (a *Attempt) IsAwaited() bool { return a.awaitedCount > 0 }
+
 // Answer is one replica's part of a response. The zero value stands for a failed frame.
 type Answer struct {
 	Evidence *wire.ReadEvidence

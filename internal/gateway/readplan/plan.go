@@ -50,6 +50,19 @@ type Part struct {
 	HasReads bool
 }
 
+// AddParallelReads returns plan with frames that ask each attempt's leader for the data, and a follower for its term at once.
+func AddParallelReads[C Cluster](plan Plan[C], attempts []*Attempt) Plan[C] {
+	for _, attempt := range attempts {
+		plan.AddLeaderData(attempt)
+	}
+	for _, attempt := range attempts {
+		if attempt.LeaderID != 0 {
+			plan.AddQuorumReplica(attempt)
+		}
+	}
+	return plan
+}
+
 // AddLeaderData asks the leader for the data, unless it or all its followers are unavailable. AddQuorumReplica must follow,
 // after all leaders have been added, so that it can choose among the nodes that get a frame anyway.
 func (p *Plan[C]) AddLeaderData(attempt *Attempt) bool {

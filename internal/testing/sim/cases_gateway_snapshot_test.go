@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
-	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/node"
+	"github.com/kiwave/kvgate/internal/testing/readpolicy"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 )
 
@@ -18,7 +18,7 @@ import (
 func runWithGatewaySnapshots(t *testing.T, run func(t *testing.T, s *scenario, readRepeatedly func(client.Key) int)) {
 	var counter sim.ReadCounter
 	runScenario(t, sim.Options{ConfigureGateway: func(_ string, config *node.GatewayConfig) {
-		config.Reads.HotPartitions = gateway.HotPartitionsEager
+		config.Reads.HotPartitions = readpolicy.EagerHotPartitions{}
 		counter.Attach(config)
 	}}, func(t *testing.T, s *scenario) {
 		run(t, s, func(key client.Key) int {

@@ -11,6 +11,7 @@ import (
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/node"
+	"github.com/kiwave/kvgate/internal/testing/readpolicy"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -152,7 +153,7 @@ func TestPairRevivesNoExpiredRow(t *testing.T) {
 // Such a shard may have a leader of a release without quorum reads.
 func TestShardOfFirstEntryVersionGivesNoEvidence(t *testing.T) {
 	var nodes releases
-	runScenario(t, sim.Options{ConfigureGateway: configureReads(gateway.ReadPathFollowers, gateway.HotPartitionsEager)}, func(t *testing.T, s *scenario) {
+	runScenario(t, sim.Options{ConfigureGateway: configureReads(sim.ReadPathFollowers, readpolicy.EagerHotPartitions{})}, func(t *testing.T, s *scenario) {
 		reader := &sim.PairReader{Cluster: s.Cluster, Key: client.Key{Partition: counterPartition}}
 		value := s.incrementOn("g0")
 		time.Sleep(commitNoticeDelay)
@@ -165,9 +166,9 @@ func TestShardOfFirstEntryVersionGivesNoEvidence(t *testing.T) {
 	}, disableController, nodes.configure)
 }
 
-func configureReads(path gateway.ReadPath, policy gateway.HotPartitionPolicy) func(string, *node.GatewayConfig) {
+func configureReads(path sim.ReadPath, policy gateway.HotPartitionPolicy) func(string, *node.GatewayConfig) {
 	return func(_ string, config *node.GatewayConfig) {
-		config.Reads = gateway.ReadConfig{Path: path, HotPartitions: policy}
+		config.Reads = path.NewConfig(policy)
 	}
 }
 
@@ -196,7 +197,7 @@ func TestFailedNodeDelaysReadsByAtMostTenMilliseconds(t *testing.T) {
 		"paused_other":    func(s *scenario) { s.Network.Pause("s2") },
 	}
 	for name, injectFault := range faults {
-		withoutSnapshots := configureReads(gateway.ReadPathParallel, gateway.HotPartitionsOff)
+		withoutSnapshots := configureReads(sim.ReadPathParallel, readpolicy.NoHotPartitions{})
 		for variant, options := range map[string]sim.Options{
 			"one_zone":      {NetworkLatency: 50 * time.Microsecond, ConfigureGateway: withoutSnapshots},
 			"distant_zones": {NetworkLatency: 500 * time.Microsecond, ConfigureGateway: withoutSnapshots},
@@ -227,9 +228,9 @@ func TestFailedNodeDelaysReadsByAtMostTenMilliseconds(t *testing.T) {
 func TestReadCrossesZonesOnceInSequence(t *testing.T) {
 	t.Parallel()
 	const oneWayDelay = time.Millisecond
-	for path, expectedCount := range map[gateway.ReadPath]time.Duration{gateway.ReadPathParallel: 1, gateway.ReadPathLeader: 2} {
+	for path, expectedCount := range map[sim.ReadPath]time.Duration{sim.ReadPathParallel: 1, sim.ReadPathLeader: 2} {
 		t.Run(fmt.Sprint("path=", path), func(t *testing.T) {
-			options := sim.Options{NetworkLatency: oneWayDelay, NetworkJitter: time.Microsecond, ConfigureGateway: configureReads(path, gateway.HotPartitionsOff)}
+			options := sim.Options{NetworkLatency: oneWayDelay, NetworkJitter: time.Microsecond, ConfigureGateway: configureReads(path, readpolicy.NoHotPartitions{})}
 			runScenario(t, options, func(t *testing.T, s *scenario) {
 				s.Network.SetLinkLatency("c0", "g0", 0, 0)
 				s.Network.SetLinkLatency("g0", "c0", 0, 0)

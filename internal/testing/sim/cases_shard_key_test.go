@@ -11,8 +11,8 @@ import (
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/adminclient"
 	"github.com/kiwave/kvgate/internal/backup"
-	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/node"
+	"github.com/kiwave/kvgate/internal/testing/readpolicy"
 	"github.com/kiwave/kvgate/internal/testing/shardkeys"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -97,16 +97,16 @@ func TestPartitionsOfAShardKeyShareAShardAndNoRequestRecord(t *testing.T) {
 }
 
 func TestEveryReadPathTellsCollidingPartitionsApart(t *testing.T) {
-	for _, path := range []gateway.ReadPath{gateway.ReadPathParallel, gateway.ReadPathLeader, gateway.ReadPathFollowers} {
+	for _, path := range []sim.ReadPath{sim.ReadPathParallel, sim.ReadPathLeader, sim.ReadPathFollowers} {
 		t.Run(fmt.Sprint("path=", path), func(t *testing.T) {
 			counter := &sim.ReadCounter{}
 			configure := func(_ string, config *node.GatewayConfig) {
-				config.Reads = gateway.ReadConfig{Path: path, HotPartitions: gateway.HotPartitionsEager}
+				config.Reads = path.NewConfig(readpolicy.EagerHotPartitions{})
 				counter.Attach(config)
 			}
 			runScenario(t, sim.Options{Namespace: newDeclaredNamespace(), ConfigureGateway: configure}, func(t *testing.T, s *scenario) {
 				s.overwriteAndReadPartitions(listPartitionsOfOneShardKey())
-				if count := counter.CountReads("cache"); count == 0 && path != gateway.ReadPathLeader {
+				if count := counter.CountReads("cache"); count == 0 && path != sim.ReadPathLeader {
 					t.Error("no read came from a gateway's snapshot")
 				}
 			})

@@ -16,6 +16,7 @@ import (
 	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/testing/history"
+	"github.com/kiwave/kvgate/internal/testing/readpolicy"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -181,16 +182,48 @@ func (r *ReadCounter) sumCounter(name string, labelValues ...string) (count int)
 	return count
 }
 
+// ReadPath names a gateway.ReadPath.
+type ReadPath string
+
+// ReadPathParallel is the default. The others are in package readpolicy.
+const (
+	ReadPathParallel  ReadPath = "parallel"
+	ReadPathLeader    ReadPath = "leader"
+	ReadPathFollowers ReadPath = "followers"
+)
+
+// NewConfig returns the policies of a gateway that reads on the path.
+func (p ReadPath) NewConfig(hotPartitions gateway.HotPartitionPolicy) gateway.ReadConfig {
+	config := gateway.ReadConfig{HotPartitions: hotPartitions}
+	switch p {
+	case ReadPathLeader:
+		config.Path = readpolicy.AddNoReads
+	case ReadPathFollowers:
+		config.Path = readpolicy.AddFollowerReads
+	}
+	return config
+}
+
+// gatewayReads is the printable form of one gateway's gateway.ReadConfig.
+type gatewayReads struct {
+	path              ReadPath
+	hasEagerSnapshots bool
+}
+
 // drawReads gives each gateway its own way to read, so that reads on different paths follow each other.
 func (s *schedule) drawReads(random *rand.Rand) {
 	for range s.options.GatewayCount {
-		s.reads = append(s.reads, gateway.ReadConfig{
-			Path:          drawElement(random, []gateway.ReadPath{gateway.ReadPathParallel, gateway.ReadPathLeader, gateway.ReadPathFollowers}),
-			HotPartitions: drawElement(random, []gateway.HotPartitionPolicy{gateway.HotPartitionsAuto, gateway.HotPartitionsEager}),
+		s.reads = append(s.reads, gatewayReads{
+			path:              drawElement(random, []ReadPath{ReadPathParallel, ReadPathLeader, ReadPathFollowers}),
+			hasEagerSnapshots: drawElement(random, []bool{false, true}),
 		})
 	}
 	s.options.ConfigureGateway = func(name string, config *node.GatewayConfig) {
-		config.Reads = s.reads[int(name[1]-'0')%len(s.reads)]
+		reads := s.reads[int(name[1]-'0')%len(s.reads)]
+		config.Reads = reads.path.NewConfig(nil)
+		if reads.hasEagerSnapshots {
+			config.Reads.HotPartitions = readpolicy.EagerHotPartitions{}
+		}
 		s.readCounter.Attach(config)
 	}
 }

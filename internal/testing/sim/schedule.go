@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/controller"
-	"github.com/kiwave/kvgate/internal/gateway"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/placement"
 )
@@ -27,7 +26,7 @@ type schedule struct {
 	clientCount                     int
 	faults                          []scheduledFault
 	// reads has one element for each gateway.
-	reads       []gateway.ReadConfig
+	reads       []gatewayReads
 	readCounter ReadCounter
 	// lastingFault follows the other faults. Its kind is nil in most seeds.
 	lastingFault scheduledFault
