@@ -25,7 +25,7 @@ func listCommands(command *cobra.Command) []*cobra.Command {
 }
 
 func TestEveryCommandHasAnExampleAndJSONOutput(t *testing.T) {
-	for _, command := range listCommands(newRootCommand(io.Discard)) {
+	for _, command := range listCommands(newRootCommand(defaultStarter{}, io.Discard)) {
 		if !strings.Contains(command.Example, command.CommandPath()) {
 			t.Errorf("%q has no example of itself", command.CommandPath())
 		}
@@ -37,13 +37,13 @@ func TestEveryCommandHasAnExampleAndJSONOutput(t *testing.T) {
 }
 
 func TestExamplesUseExistingFlags(t *testing.T) {
-	for _, command := range listCommands(newRootCommand(io.Discard)) {
+	for _, command := range listCommands(newRootCommand(defaultStarter{}, io.Discard)) {
 		for line := range strings.Lines(strings.ReplaceAll(command.Example, "\\\n", " ")) {
 			line, _, _ = strings.Cut(line, "#")
 			for stage := range strings.SplitSeq(line, "|") {
 				words := strings.Fields(stage)
 				if index := slices.Index(words, "kvgate"); index >= 0 {
-					target, arguments, err := newRootCommand(io.Discard).Find(words[index+1:])
+					target, arguments, err := newRootCommand(defaultStarter{}, io.Discard).Find(words[index+1:])
 					if err == nil {
 						err = target.ParseFlags(arguments)
 					}

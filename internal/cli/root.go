@@ -25,7 +25,12 @@ var optionalFlagNames = []string{"admin-listen", "http-listen", witnessFlagName}
 
 // Run executes the command line in arguments and returns the process's exit code.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	root := newRootCommand(stdout)
+	return RunWithStarter(ctx, defaultStarter{}, arguments, stdin, stdout, stderr)
+}
+
+// RunWithStarter is Run for a program that starts the nodes in its own way.
+func RunWithStarter(ctx context.Context, starter NodeStarter, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := newRootCommand(starter, stdout)
 	root.SetArgs(append([]string{}, arguments...)) // For nil, cobra reads os.Args.
 	root.SetIn(stdin)
 	root.SetErr(stderr)
@@ -58,7 +63,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	return exitCode
 }
 
-func newRootCommand(stdout io.Writer) *cobra.Command {
+func newRootCommand(starter NodeStarter, stdout io.Writer) *cobra.Command {
 	root := &cobra.Command{
 		Use:   "kvgate",
 		Short: "A replicated key-value store behind a self-healing gateway fleet",
@@ -77,7 +82,7 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 		}
 		root.AddCommand(commands...)
 	}
-	addGroup("Servers:", newDevCommand(), newStorageCommand(), newGatewayCommand(), newSidecarCommand())
+	addGroup("Servers:", newDevCommand(), newStorageCommand(starter), newGatewayCommand(starter), newSidecarCommand())
 	addGroup("Data:", newGetCommand(), newPutCommand(), newAppendCommand(), newDeleteCommand(), newScanCommand(),
 		newPartitionsCommand(), newIncrementCommand(), newSetTTLCommand(), newLookupCommand())
 	addGroup("Administration:", newInitCommand(), newStatusCommand(), newProbeCommand(), newDashboardCommand(), newUsageCommand(),

@@ -169,7 +169,7 @@ func waitForClose(timeout time.Duration, closeNode func() error) error {
 	}
 }
 
-func newStorageCommand() *cobra.Command {
+func newStorageCommand(starter NodeStarter) *cobra.Command {
 	flags := serverFlags{drainTimeout: defaultDrainTimeout}
 	var config node.StorageConfig
 	cacheSize, memTableSize := byteSize(defaultCacheBytes), byteSize(128<<20)
@@ -208,7 +208,7 @@ func newStorageCommand() *cobra.Command {
 				if err := teardown.StartCleanupProcess(); err != nil {
 					logger.Info("peers will notice a crash only after this node's memory is freed", "error", err)
 				}
-				return startStorage(command.Context(), config)
+				return starter.StartStorage(config)
 			})
 		},
 	}
@@ -222,7 +222,7 @@ func newStorageCommand() *cobra.Command {
 	return command
 }
 
-func newGatewayCommand() *cobra.Command {
+func newGatewayCommand(starter NodeStarter) *cobra.Command {
 	var flags serverFlags
 	var config node.GatewayConfig
 	cacheSize := byteSize(gateway.DefaultCacheBytes)
@@ -261,7 +261,12 @@ func newGatewayCommand() *cobra.Command {
 				config.ReadCPUTime = runtimetuning.ReadProcessCPUTime
 				config.Logger = logger
 				config.Registerer, config.Tracer = flags.instrumentation.registry, flags.instrumentation.traces.Tracer()
-				return startGateway(command.Context(), config)
+				started, err := starter.StartGateway(config)
+				if err != nil {
+					return nil, err
+				}
+				runtimetuning.AddGatewayCache(started.GetCacheSizeBytes)
+				return started, nil
 			})
 		},
 	}

@@ -19,7 +19,7 @@ func TestFlagsOverrideVariablesWhichOverrideTheSettingsFile(t *testing.T) {
 	t.Setenv("KVGATE_CONFIG", writeSettings(t, "name: file\nzone: file\ndata-dir: file\nseeds: [a:1, b:2]\nadmin-listen: ''\ncache-size: 2GiB\n"))
 	t.Setenv("KVGATE_NAME", "variable")
 	t.Setenv("KVGATE_ZONE", "variable")
-	command := newStorageCommand()
+	command := newStorageCommand(defaultStarter{})
 	if err := command.ParseFlags([]string{"--name", "flag"}); err != nil {
 		t.Fatal(err)
 	}

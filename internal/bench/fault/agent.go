@@ -59,7 +59,7 @@ func RunNode(arguments []string) int {
 	if index := slices.IndexFunc(arguments, func(argument string) bool { return strings.HasPrefix(argument, ControlFlag) }); index >= 0 {
 		a := &agent{directory: strings.TrimPrefix(arguments[index], ControlFlag), network: NewNetwork(transport.TCP), disk: faultfs.New(vfs.Default)}
 		arguments = slices.Delete(slices.Clone(arguments), index, index+1)
-		ctx = cli.WithHooks(ctx, cli.Hooks{ConfigureStorage: a.configureStorage, ConfigureGateway: a.configureGateway})
+		return cli.RunWithStarter(ctx, a, arguments, os.Stdin, os.Stdout, os.Stderr)
 	}
 	return cli.Run(ctx, arguments, os.Stdin, os.Stdout, os.Stderr)
 }
@@ -75,17 +75,25 @@ func getSocketPath(directory, nodeAddress string) string {
 	return filepath.Join(directory, nodeAddress)
 }
 
-func (a *agent) configureStorage(config *node.StorageConfig) error {
+// StartStorage implements cli.NodeStarter.
+func (a *agent) StartStorage(config node.StorageConfig) (*node.Storage, error) {
 	a.disk.SetDelayFilter(a.countStalledSync)
 	config.WrapNetwork, config.FS, config.WallClock = a.wrapNetwork, a.disk, a.readClock
 	config.LogSegmentBytes, config.LogRetainBytes, config.Controller = logSegmentBytes, logRetainBytes, controllerTiming
 	config.DiskReserveBytes = diskReserveBytes
-	return a.startServer(config.ListenAddress)
+	if err := a.startServer(config.ListenAddress); err != nil {
+		return nil, err
+	}
+	return node.StartStorage(config)
 }
 
-func (a *agent) configureGateway(config *node.GatewayConfig) error {
+// StartGateway implements cli.NodeStarter.
+func (a *agent) StartGateway(config node.GatewayConfig) (*node.Gateway, error) {
 	config.WrapNetwork = a.wrapNetwork
-	return a.startServer(config.ListenAddress)
+	if err := a.startServer(config.ListenAddress); err != nil {
+		return nil, err
+	}
+	return node.StartGateway(config)
 }
 
 // wrapNetwork runs before the node's first connection.
