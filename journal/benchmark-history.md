@@ -2,6 +2,342 @@
 
 The raw runs behind [Benchmarks](../docs/benchmarks.md), with their commits, newest first.
 
+## Up to commit 8032ac6d
+
+This is the manual's page of benchmarks as it was at that commit.
+
+Unless a section says otherwise, one 32-vCPU AMD EPYC virtual machine with one disk runs 3 storage nodes, 4 gateways and the load generator,
+with fsync and request IDs on. The workload is `chat`, in which an action makes 300 calls in 12 sequential stages. The machine's host has other tenants,
+and a figure can halve when they take its CPUs, so compare figures only within one table.
+
+**Unless a section names a later build, its figures are from release beb1449a or earlier.** The sections from [Single SDK calls](#single-sdk-calls) on predate beb1449a.
+Pass counts and verdicts use the targets of their time, which were looser than [today's](../docs/kvbench.md#overload-scenarios).
+
+### Bursts, against beb1449a
+
+Commit f1a6f77b and beb1449a ran `kvbench run burst --rate 1534 --seed S` alternately, with the seeds 880201 to 880203. The baseline load is 920 actions/s.
+In every round f1a6f77b had more goodput and a lower baseline p99, but slower refusals. No run had a wrong answer, a broken action or an election.
+
+| Figure, by round | f1a6f77b | beb1449a | Target |
+| --- | --- | --- | --- |
+| Recovery, s | 0.75, 0.75, 0.75 | 0.75, 0.75, 0.75 | 2: met |
+| Baseline action p99, ms | 33, 28, 26 | 57, 31, 33 | Half of beb1449a's: **missed** |
+| Action p99 from 30 to 60 s after the burst, ms | 26, 28, 30 | Not reported | |
+| Goodput in the burst, over the given capacity | 1.24, 1.27, 1.21 | 0.97, 1.12, 1.13 | 0.9: met |
+| Maximum over mean concurrency | 1.07, 1.07, 1.07 | 1.08, 1.06, 1.13 | 1.3: met |
+| Refusal p99, ms | 0.86, 0.80, 0.74 | 0.46, 0.46, 0.43 | 10: met |
+| Largest gateway's resident memory, MiB | 98, 73, 69 | 71, 70, 73 | 256: met |
+| Steal time, s | 1.3, 0.9, 1.1 | 2.2, 1.0, 1.3 | |
+
+### Throughput and latency
+
+**Commit 6f19b6b1 misses the throughput and latency targets, and these runs show no clear change from beb1449a on `chat`.** `chat-declared`, which declares a shard key and
+cached reads, has 1.1 times the throughput of `chat` on 3 storage nodes and 1.4 times on 24.
+
+The two versions ran alternately, each driven by its own kvbench, with the seeds 880101 to 880103. A cell has the three rounds in order. No run had a wrong answer or a failed action.
+Steal time is the CPU time that the host withheld during a command of 12 to 22 s. **Only the second round had little of it for both versions. The third shows nothing about their difference.**
+
+| Figure, by round | 6f19b6b1 | beb1449a | Floor | Target |
+| --- | --- | --- | --- | --- |
+| **Saturated, 3 storage nodes,** million calls/s | 1.23, 1.33, 0.57 | 1.15, 1.32, 1.30 | 2.70 | A capacity of 2: **missed** |
+| Server CPU per call, µs | 15.1, 14.7, 22.8 | 16.4, 14.0, 14.7 | 6.3 | |
+| Client CPU per call, µs | 4.6, 4.4, 6.2 | 4.9, 4.6, 4.6 | | |
+| Steal time, s | 9.7, 0.3, 123 | 5.1, 0.5, 0.4 | | |
+| **Saturated, 24 storage nodes,** million calls/s | 0.83, 0.89, 0.29 | 0.73, 0.87, 0.88 | 1.61 | 1.3 times beb1449a: **missed** |
+| Server CPU per call, µs | 26.9, 25.6, 52.7 | 29.8, 25.6, 25.2 | 14.5 | |
+| Steal time, s | 7.3, 0.3, 146 | 8.4, 0.6, 0.3 | | |
+| **Unloaded,** action p50, ms | 11.8, 11.4, 21.2 | 12.2, 11.5, 10.4 | 5.1 | 7: **missed** |
+| Steal time, s | 0.6, 0.1, 41 | 1.0, 0.0, 0.0 | | |
+| **1,000 actions/s,** action p50, ms | 15.6, 14.3, 67.6 | 17.0, 15.0, 40.4 | | |
+| Action p99, ms | 22.8, 20.6, 128 | 24.3, 22.4, 146 | | |
+| Server CPU per call, µs | 32.0, 31.6, 32.7 | 34.2, 32.0, 33.6 | | |
+| Steal time, s | 0.2, 0.2, 122 | 2.8, 0.1, 66 | | |
+
+| Saturated `chat-declared` on 6f19b6b1, by round | 3 storage nodes | 24 storage nodes |
+| --- | --- | --- |
+| Million calls/s | 1.42, 1.44, 0.58 | 1.19, 1.23, 0.32 |
+| Target | A capacity of 3: **missed** | 2.5 times `chat` on beb1449a: **missed**, at 1.4 |
+| Server CPU per call, µs | 13.3, 13.3, 21.6 | 17.8, 17.3, 41.4 |
+| Steal time, s | 0.6, 0.4, 134 | 0.3, 0.4, 211 |
+
+```sh
+make build
+printf 'extends: steady\nread_back: false\nmax_outstanding_actions: 200\n' > saturated.yaml
+bin/kvbench run saturated.yaml --binary bin/kvgate --warmup 2s --duration 8s --rate 10000   # also with --storage 24, --workload chat-declared, or both
+bin/kvbench run steady --binary bin/kvgate --warmup 2s --duration 5s --rate 50              # unloaded
+bin/kvbench run steady --binary bin/kvgate --warmup 2s --duration 10s --rate 1000
+```
+
+A saturated run keeps 200 actions outstanding, so it measures throughput without the latency limit of a capacity search. kvbench marks it invalid,
+because the generator drops the excess arrivals. These runs are short and start on an empty disk, so compaction has not reached a steady state.
+
+The floor was measured separately on the same kind of machine, with a skeleton program that is not in this repository. It has kvgate's processes, frames and fsyncs
+and one event loop per thread, but no codec, admission control, Raft library or Pebble. It spends a fixed 12 µs on each write at each replica, and its unloaded figure is for one action at a time.
+[The profiles of both](#profile-beside-the-floor) show where the rest of the time is.
+
+#### Earlier releases against the baseline
+
+[The history](#beb1449a-against-bddeed1) compares beb1449a with bddeed1, whose saturated throughput was the same.
+The same commands compared the two earlier releases with the first working version, commit 967242c2. Runs in which the host withheld over 15 s of CPU time were discarded.
+That left three rounds for each latency figure, but only one or two runs for each saturated one. On this quiet host, their latency at 1,000 actions/s was about equal.
+
+| Figure | bddeed1 | 8f21311 | Baseline |
+| --- | --- | --- | --- |
+| Saturated, 3 storage nodes, million calls/s | 1.30 | 1.12, 1.21 | 0.73, 0.77 |
+| Saturated, 24 storage nodes, million calls/s | 0.80 | 0.64 | 0.57 |
+| Unloaded action p50, ms | 9.4 (8.4 to 10.1) | 10.7 (9.3 to 11.8) | 11.3 (8.8 to 11.5) |
+| Action p50 at 1,000 actions/s, ms | 11.9 (10.7 to 14.3) | 12.7 (10.6 to 13.1) | 13.0 (12.9 to 14.2) |
+| Action p99 at that rate, ms | 22.9 (20.7 to 33.3) | 20.1 (19.8 to 27.1) | 26.0 (25.6 to 38.4) |
+| Server CPU per call at that rate, µs | 30.3 (28.0 to 34.0) | 36.5 (34.9 to 38.8) | 56.8 (55.0 to 58.0) |
+
+### Capacity, peers and failover
+
+These figures were measured on builds of bddeed1. Each is from one run unless it has a range.
+
+| Figure | Measured | Target |
+| --- | --- | --- |
+| `chat` capacity, with action p99 within 100 ms for 60 s | 1.51 million calls/s | 2 million: **missed** |
+| Action p99 at 70% of that capacity, three runs | 28 to 40 ms | 20 ms: **missed** |
+| `flat` capacity over that of etcd 3.7.4 with transactions of 100 | 8.7 times, at 2.5 million calls/s | 10: **missed** |
+| `flat` server CPU per call over that of etcd | 0.20 | 0.1: **missed** |
+| `flat` capacity over that of Valkey 9.1 with 12 shards, `MGET`, `MSET` and `WAITAOF` | 1.65 times | 2: **missed** |
+| The same two capacity ratios on 8 vCPUs, six runs | 2.8 to 4.4 and 0.62 to 0.80 times | |
+| Sidecar's capacity over that of twemproxy before Valkey, pipelined, three runs on 8 vCPUs | 2.3 to 3.9 times | 2: met |
+| The same, unpipelined | 0.93 to 1.09 times | 2: **missed** |
+| p99 of small puts beside 4 MiB puts, over their p99 alone, on 8 vCPUs | 1.5 to 2.9 times | No increase: **missed** |
+| Longest write gap when a leader is killed, or paused | 44 ms, 231 ms, with no failed action | 100 ms, 300 ms: met |
+| Delay that a paused or killed storage node adds to a read, in virtual time | At most 5.6 ms | 10 ms: met |
+| Sequential zone crossings of a request without writes, in virtual time | 1 | 1: met |
+| Server cores for 2 million calls/s, [on separate machines](../docs/scaling.md#capacity), by extrapolation | At most 480 | 250: **not shown** |
+| An idle gateway's CPU time and anonymous memory, three periods of 20 s | 300 to 338 µs/s, and 9.6 MiB | 8f21311's 284 to 317 µs/s: **missed**; its 11 MiB: met |
+
+- **Capacity** is `kvbench run capacity --rate 4000` with `search.growth_factor: 1.2`, followed by `kvbench run steady --rate R --duration 20s`, where R is 70% of the result.
+- **etcd and Valkey** are `kvbench run peers --peers etcd,valkey_best`. Each rate was confirmed for only 15 to 20 s. kvgate gets unordered batches, because no peer orders a stage either.
+- **The sidecar and twemproxy** are `kvbench run redis-short`, which confirms each rate for only 5 s. The large puts are part of `kvbench run width`.
+- **Failover** is `kvbench run failover --rate R`. It kills and pauses a storage node and a gateway, three times each.
+- **The figures in virtual time** are from `go test ./internal/testing/sim -v -run 'FailedNodeDelaysReads|ReadCrossesZonesOnce'`.
+- **The idle gateway** is one of fifteen of each version, side by side, without HTTP or admin listeners.
+
+### Bursts up to beb1449a
+
+**`burst` recovered in 0.75 s on beb1449a, but earlier builds often missed the target of 2 s and sometimes the required 30 s, for [causes that remain](../docs/known-issues.md).**
+Each run has its own seed, 48 gateways and 200 clients. [Measuring bursts](../docs/bursts.md#the-burst-scenario) defines the figures.
+
+| Three runs of `kvbench run burst --rate 1534` | Measured | Target |
+| --- | --- | --- |
+| Recovery, s | 0.75 in each, from a baseline p99 of 40 to 59 ms | 2; 30 is required |
+| Maximum over mean concurrency | 1.07 to 1.10 | 1.3; 2 is required |
+| Goodput over capacity | 0.96 to 1.06, with no broken action | 0.9 |
+
+**The rest of this section was measured on earlier builds.** In one capacity search this fleet held 1,534 actions/s for 60 s, and 8f21311 839. The two versions ran alternately, and `--rate` set the capacity from which each load follows.
+
+| Recovery, s | Earlier build at `--rate 1534` | Earlier build at `--rate 839` | 8f21311 at `--rate 839`, two runs |
+| --- | --- | --- | --- |
+| `burst` | **7.75** | **11.5** | 28.75, 14.5 |
+| `burst-kill` | 0.75 | 0.5 | 27.75, not reached |
+| `burst-writes` | **19.5** | 0.75 | 25.25, 3.5 |
+
+| Over those six runs of each version | Earlier build | 8f21311 | Target |
+| --- | --- | --- | --- |
+| Maximum over mean concurrency | 1.07 to 1.16 | 1.09 to 1.38 | 1.3; 2 is required |
+| Goodput over capacity | 1.08 to 2.10, but **0.58** for `burst-writes` at 1,534 | 0.91 to 2.09 | 0.9 |
+| Refusal p99, ms | 0.4 to 1.1 | 1.7 to 15 | 10 |
+
+The host withheld CPU time during both runs of `burst` at 839 in the first round, and during the release's first `burst-kill`.
+
+The other variants ran once each at `--rate 1534`, on a build whose compactions did not yet pause for garbage collections. Three runs of `burst` on a development build with those pauses also did not reach recovery.
+
+| Scenario | Recovery, s | Maximum over mean concurrency | Goodput over capacity | Refusal p99, ms |
+| --- | --- | --- | --- | --- |
+| `burst-2x` | 0.5 | 1.08 | 1.37 | 1.4 |
+| `burst-10x` | **Not reached** | 1.08 | 1.14 | 0.6 |
+| `burst-1s` | **Not reached** | 1.12 | 1.42 | 1.0 |
+| `burst-5m` | 0.75 | 1.07 | 1.02 | 0.7 |
+| `burst-repeated` | **15** | 1.07 | 1.09 | 0.9 |
+| `burst-tenant` | 0 | 1.10 | **0.87** | 0.4 |
+| `burst-hot-partition` | 0 | 1.07 | 1.31 | 0.7 |
+
+- Recovery requires 30 consecutive seconds with action p99 within 1.5 times the baseline, which is about 30 ms and includes no compaction. The misses are brief peaks long after the burst.
+  Where they were traced, most coincided with [a garbage collection on a storage node that was compacting](burst.md#yielding-to-collections-through-a-public-api).
+- While one tenant bursts, all actions of the other tenants succeed, but their p99 is 2.2 to 2.3 times their baseline, which **misses** the target of 2.
+- No action failed after one of its writes was applied. No refused write was applied, no answer was wrong, and only `burst-kill` had elections.
+- The largest gateway used 109 MiB, against a limit of 256 MiB.
+
+**A 30-minute overload had no election,** no failed or broken action and no wrong answer. Recovery took 8 s, which is within the bound but **misses** the target of 2 s.
+Of 2,500 actions/s, 555 to 949 succeeded in each minute, and refusal p99 was 1.6 ms. This is one run of `overload-30m` with 8 gateways and `--rate 500`, with 2 vCPUs each
+for the storage nodes, the gateways and the generator. It used 17 GiB of disk, because each action adds about 3.6 KB to each replica.
+
+In a 60 s overload that filled a 512 MiB disk there was no election either, and service returned within 2 s of enlarging the disk. **It broke 7% of the actions,**
+nearly all at [the moments when the disk became full](full-disks.md#disks-that-fill-during-an-overload).
+
+### Overload
+
+These [overload scenarios](../docs/kvbench.md#overload-scenarios) ran alone on 32 vCPUs, three times each with new seeds. Recovery needs 30 healthy seconds that begin within 30 s.
+No run had a wrong answer. The host withheld 2 to 5 CPUs at times in four of them. [The journal](overload-recovery-runs.md) has each run.
+The runs predate the [fair queue](../docs/limits.md#work-that-takes-turns), which has [its own measurements](fair-queue.md). The [known issues](../docs/known-issues.md) have the misses that remain.
+
+| `overload-` | Recovery, s | Goodput over capacity | Broken actions | Timeouts, against 1% | Refusal p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| `redis --rate 632` | At most 0.25 | 0.91 to 1.01 | 1.0 to 2.1% | 0 | 30 |
+| `redis-pooled --rate 632` | 0.25 | 0.94 to 1.05 | 0.6 to 1.1% | 0 | 31 to 33 |
+| `redis-actions --rate 632` | 0.25, 18.25 and **never** | 0.66 to 0.68 | 0 | 0 | 3.6 to 5.1 |
+| `http-tenant --rate 1900` | 0 to 5.25 | 0.60 to 0.61 | 1 to 4% | **3 and 7%, and 34%** in a run whose generator lagged | **1,820 to 1,970** |
+| `http-short-deadlines --rate 1500` | 0, 0 and 27 | 0.61 to 0.70 | **5 to 12%** | At most 0.2% | 9 to 23 |
+
+In the last two rows, every action of the other tenants succeeded. Against a target of 2, their p99 over their baseline was 1.9, **2.7 and 5.1** in `http-tenant`, and 1.3, 1.5 and **2.3** in `http-short-deadlines`.
+The host withheld 5 CPUs in the last run of each. The bursting clients name no actions and ignore retry hints, and those scenarios bound neither their broken actions nor their refusals' latency.
+
+Of [nine runs](bugs/steady-p99-drifts.md) of `ignored-hints` alone on 32 vCPUs, on builds with the same pacing of compactions, four recovered within 2.5 s, three in 21 to 26 s, and two **never**.
+
+**The rest of this section was measured on earlier builds.** Each scenario in the next table ran with three seeds and `--duration 40s`. The three runs were side by side on 10 vCPUs each, and the host withheld 4 to 21% of the CPU time.
+The capacity search there often ends far below the rate that saturates the servers, which raises the goodput ratios. Every run had 10 healthy seconds that began within 30 s, and none had a wrong answer.
+"Others" is the traffic that does not misbehave or, with a slow node, all traffic from 2 s on. Its target is 99.9% success, which every run met, and a p99 within twice the baseline.
+
+| `overload-` | Measured | Runs that met every target |
+| --- | --- | --- |
+| `shared-partition` | Goodput 1.02 to 1.17 of the control, against 0.8; no broken action | 3 of 3 |
+| `multi-tenant` | No broken action | 3 of 3 |
+| `many-tenants` | Goodput 1.32 to 1.53; refusal p99 27 to 30 ms, against 10 | **0 of 3** |
+| `ignored-hints` | Others' p99 2.1 to 3.0 times | **0 of 3** |
+| `slow-reader` | Others' p99 1.5 to 1.8 times | 3 of 3 |
+| `paused-leader`, alone on 32 vCPUs for 60 s | Others' p99 1.6 to 2.2 times | **At most 1 of 3** |
+| `throttled-gateway` | Others' p99 1.7 to 2.5 times; concurrency at most 1.27 times the mean | **1 of 3** |
+| `no-quorum` | From 2 s on, every refusal has a hint, and no write has an unknown outcome | 3 of 3 |
+| `starved-client` | No timeout and no broken action; goodput 0.84 to 0.99 | 3 of 3 |
+| `starved-service` | No timeout and no broken action; goodput 0.87 to 1.52; refusal p99 24 to 28 ms | **0 of 3** |
+| `starved-node`, `delayed-node` and `lossy-node`, on 8 vCPUs | Others' p99 at most 1.4 times | 9 of 9 |
+| `unreachable-node`, on 8 vCPUs | Others' p99 0.5 to 2.9 times | 2 of 3 |
+
+`many-tenants` and `throttled-gateway` each met every target in one run alone on 32 vCPUs. In `ignored-hints` and `paused-leader`, the concurrency ratio omits the misbehaving tenant's calls.
+
+One run of `starved-sidecar --rate 400` alone on 32 vCPUs met every target, with a goodput of 1.33, 2.5% broken actions, no timeout and a refusal p99 of 55 ms. It had 10 healthy seconds that began within 0.5 s.
+
+**`burst-http-retries` misses its targets,** with 6.8% broken actions against 1%, a refusal p99 of 108 ms against 50, and a concurrency ratio of 2.06 against 2, in one run with a burst of 8 s and 3 s after it.
+
+**`redis-actions` misses its target of 1% broken actions** when the burst only just exceeds the capacity. At `--rate 61` it broke 8 and 24%, and 50% on a contended host. At `--rate 150` it broke none in two runs.
+[The journal](redis-actions.md#actions-of-60-rounds) has the cause.
+
+**`compaction` did not recover within 40 s** in its one run, with one vCPU per storage node, 2 gateways and `--rate 540`. It sustained 280 actions/s with 15% shed and no broken action. Its stability was 0.800, against 0.8.
+
+[Random workloads](../docs/bursts.md#random-workloads) ran once each in virtual time, with the default short periods. Their seeds, 4101 to 4200, were not used for tuning.
+
+| Of 100 workloads | Count | Target |
+| --- | --- | --- |
+| Recovery within 2 s and a goodput of at least 0.9 | 94. The other six had a goodput of 0.87 to 0.89 | 95: **missed** |
+| Recovery within 30 s, held for 4 s | 100, the slowest in 1.5 s | All: met |
+| At most 1% of the actions broken | 99. One broke 1.4% | All: **missed** |
+
+### Faults up to beb1449a
+
+| Check | Result |
+| --- | --- |
+| `kvbench run faults` with every kind of fault, three seeds, one with TLS | 168 faults and 5.8 million checked operations. All three passed, and resumed service within 3.1 s |
+| `make simulate` with 2,000 seeds | All passed |
+| `make test-mutations` | Every planted bug was detected |
+| SDK, HTTP and Redis clients, exports and backups on separate machines, through power losses, partitions, splits, overloads, and old and empty disks | 19.4 million recorded events, with no wrong answer and no lost write. [The journal](promise-check.md) has the method |
+
+### Single SDK calls
+
+Ordinary service code makes single calls from many goroutines, and the SDK merges them into frames. These figures are from six capacity searches on two noisy 8-vCPU machines, which confirmed each rate for only 10 s.
+`service` had 6 storage nodes and 4 gateways. [The journal](single-calls.md#capacity-on-8-vcpus) has the runs.
+
+| Figure | Measured | Target |
+| --- | --- | --- |
+| `service` capacity over that of 8f21311 | A median of 3.4 times, with a range of 1.2 to 5.7 | 3: met by the median |
+| `chat` capacity with single calls over that with batches | 53 to 70%, with 17 to 18 frames per action instead of 12 | 85%: **missed** |
+
+### Redis lists
+
+Median latency in ms from `redis-benchmark -c 1 -n 200`, with elements of 100 B: the range of three runs that alternate between the servers.
+kvgate is `kvgate dev`, and Valkey is one server with `appendfsync always`. They and the client ran on 10 cores shared with other work.
+
+| Command | kvgate, 100 elements | kvgate, 1,000,000 | Valkey, 100 | Valkey, 1,000,000 |
+| --- | --- | --- | --- | --- |
+| `LPUSH` | 0.64–0.93 | 0.80–1.01 | 0.18–0.27 | 0.22–0.33 |
+| `RPOP` | 0.66–1.04 | 0.72–1.18 | 0.19–0.23 | 0.21–0.31 |
+| `EXPIRE` | 0.71–1.06 | 0.76–1.22 | 0.19–0.29 | 0.22–0.27 |
+| `LLEN` | 0.31–0.38 | 0.26–0.36 | 0.06 | 0.06 |
+| `LINDEX 50` | 0.30–0.38 | 0.25–0.42 | 0.06 | 0.05–0.06 |
+| `LRANGE 0 99` | 0.32–0.44 | 0.26–0.44 | 0.06–0.08 | 0.06–0.07 |
+
+On the same cluster, `redis-cli keys '*'` returns 100,000 keys in 0.26–0.31 s.
+
+### Redis scripts
+
+50 connections run a rate limiter's script on one key in a closed loop, 1,500 times in all. No call failed, and each count was returned once. The figures are
+the range of three runs of `go test ./test/redis -v -run Contended -contention.calls 30`, with all processes on 10 cores shared with other work.
+The scripts ran in the sidecars. [The journal](redis-scripts.md#many-sidecars-on-one-key) has the figures for scripts that run on the leader.
+
+| Sidecars | `KVGATE.ONCE` | Scripts/s | p50, ms | p99, ms |
+| --- | --- | --- | --- | --- |
+| 1 | No | 3,904–4,640 | 10–12 | 18–21 |
+| 2 | No | 2,913–3,586 | 9–15 | 41–69 |
+| 1 | Yes | 245–347 | 143–201 | 174–346 |
+| 2 | Yes | 217–411 | 120–221 | 172–368 |
+
+### Import from Redis
+
+[`import-redis`](../docs/import.md#import-from-redis) copied 1,000,000 strings of 200 random bytes from Valkey 9.1 in 32.0, 33.3 and 34.6 s, or about 30,000 keys/s. That is the
+command's wall time with its defaults, into a new `kvgate dev` cluster for each run. Valkey, the cluster and the command shared 4 vCPUs of a busy machine,
+and the three storage nodes took most of their time. After each run, an export had every key with Valkey's value.
+
+```sh
+valkey-server --save '' &
+python -c 'import os, redis
+for first in range(0, 10**6, 5000): redis.Redis().mset({f"key:{i}": os.urandom(200) for i in range(first, first + 5000)})'
+kvgate dev &
+time kvgate import-redis localhost:6379      # once the cluster is ready
+```
+
+### Chat backends
+
+The [example backends](../docs/modelling.md) ran alternately, three times each, with 5 s per phase and 1,000 users. Three storage nodes and two gateways shared one vCPU, so that they
+could be overloaded. The sidecar had one, six backend processes had six, and the generator two. Other work kept the rest of the machine busy. A cell has the median and the range.
+No response was wrong and no action was broken, against a target of 1%.
+
+| Client | Action p99 at 150 actions/s, ms | Goodput at 2,000 actions/s | Over the SDK's in the same round, against 0.9 | Goodput while a storage node is killed |
+| --- | --- | --- | --- | --- |
+| Go SDK, without HTTP | 33 (25 to 55) | 618 (551 to 672) | | 669 (492 to 692) |
+| Go backend | 66 (53 to 76) | 516 (508 to 743) | 0.94 (0.82 to 1.11) | 625 (617 to 647) |
+| Python backend | 116 (93 to 184) | 548 (520 to 659) | 0.94 (0.82 to 1.07): met by the median | 702 (602 to 785) |
+| Node backend | 84 (54 to 218) | 544 (543 to 576) | 0.88 (0.86 to 0.99): **missed** | 591 (531 to 778) |
+| go-redis and one Valkey, without HTTP | 10 (8 to 12) | 989 (942 to 1,049) | | |
+
+**The rounds differ by more than the distance to the target.** Over twelve rounds, these three included, Python's median ratio is 0.94 (0.55 to 1.07) and Node's 0.87 (0.60 to 1.28).
+The ratios of the mean goodputs are 0.88 and 0.91. [The journal](redis-actions.md#goodput) lists the rounds.
+
+Valkey had the servers' vCPU, synced every write and had no replica. It refuses nothing, so its burst p99 was 1.1 to 1.2 s, with every user waiting. kvgate's was 0.3 to 1.1 s.
+
+```sh
+make packages peers && export PATH="$PWD/.tools/peers:$PATH"
+taskset -c 9,10 go test -v ./test/chat -run Measure -count 3 -measure.backends sdk,python,node,go,valkey -measure.duration 5s -measure.server-cpus 0
+```
+
+### Restarts
+
+Three storage nodes with 2 GB of tables each shared 5 vCPUs of a busy machine with a gateway and the generator. One node was killed, its files were evicted
+from the page cache, and it was started again. [The journal](restart.md) has the runs.
+
+| Figure | Measured |
+| --- | --- |
+| Time until the node is ready, in an idle cluster | 0.7 s in each of three runs |
+| The same under `write-heavy` | 1.6 to 2.7 s |
+| Slowest put after the node's return, under `write-heavy` at 120 actions/s | 93 to 354 ms in three runs |
+
+### Measured on 8f21311
+
+**The figures in this section were measured on development builds of 8f21311, and not on a later release.** A range covers three runs unless it says otherwise.
+
+| Figure | Measured | Target |
+| --- | --- | --- |
+| Median SDK get and put of one 16 B value, one run | 0.5 and 1.1 ms | |
+| The same for a batch of 10,000 such values | 12 and 25 ms | |
+| The same for one 4 MiB value | 13 and 34 ms | |
+| `cold`, with 4.4 times as much data as memory | 400 actions/s with no failure, at 44 to 49 server µs per call | |
+
+- **Batch widths and value sizes** are `kvbench run width`. [The history](#width) also has the figures for HTTP.
+- **`cold`** ran on three storage machines of 4 vCPUs each, as [Scaling](../docs/scaling.md#data-beyond-memory) describes.
+
 ## Bursts at 4f3d2d0d
 
 Commit 4f3d2d0d and beb1449a ran `kvbench run burst --rate 1534` alternately, with the seeds 770101 to 770103. The baseline load is 920 actions/s.
@@ -18,7 +354,7 @@ The first run of beb1449a had the most steal time, so these runs do not show a l
 
 ## beb1449a against bddeed1
 
-These runs used the commands of [Throughput and latency](../docs/benchmarks.md#throughput-and-latency).
+These runs used the commands of [Throughput and latency](#throughput-and-latency).
 **beb1449a misses the throughput and latency targets.** Its saturated throughput is that of release bddeed1, which had 1.1 to 1.3 times that of 8f21311 on 3 storage nodes,
 and 1.25 to 1.5 times on 24. Against bddeed1, an action takes 1 to 1.6 ms longer, and a call at 1,000 actions/s takes 13% more server CPU.
 

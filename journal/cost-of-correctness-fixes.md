@@ -1,6 +1,6 @@
 # What the correctness fixes cost
 
-bddeed1 and bb724b77 ran alternately, three times each, alone on 32 vCPUs of an AMD EPYC host, with the commands of [Benchmarks](../docs/benchmarks.md#throughput-and-latency).
+bddeed1 and bb724b77 ran alternately, three times each, alone on 32 vCPUs of an AMD EPYC host, with the commands of [Benchmarks](benchmark-history.md#throughput-and-latency).
 Later commits change the controller, imports and the packages, and not the path of a call. Nothing was tuned. No run had a wrong answer, or a refused or failed action.
 
 | Figure | bddeed1 | bb724b77 | Change of the median |

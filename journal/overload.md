@@ -91,7 +91,7 @@ The traces showed two defects. Both were fixed in 6a42feb, which makes these see
 - A link's delay was bounded at twice the limit, so that one slow node would not look like an overload. That also capped the error at 0.9 while the
   real queue was seconds long.
 
-Seeds 2001 to 2100 then ran at 1ad1725; [the benchmarks](../docs/benchmarks.md#overload) have the counts. Seeds 2020, 2040, 2092 and 2100 had not ended after 6 minutes.
+Seeds 2001 to 2100 then ran at 1ad1725; [the benchmarks](benchmark-history.md#overload) have the counts. Seeds 2020, 2040, 2092 and 2100 had not ended after 6 minutes.
 Seeds 2082 (67%), 2087 (25%), 2059, 2053, 2081 and 2067 broke more than 1% of their actions, and have not been traced. The overload scenarios ran at the same commit with seeds 201 to 203.
 
 ## Separate machines

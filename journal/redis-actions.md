@@ -82,7 +82,7 @@ in one process. The Go backend, which has no sidecar, loses about as much goodpu
 Actions per second at an offered 2,000, in the order of the runs. The machine's load average was 24 to 37 on 32 vCPUs. No action was broken in any run.
 "Without" is the same commit without the first prefetch and the two server changes above.
 
-| Client | The three rounds of the [table](../docs/benchmarks.md#chat-backends) | Six more rounds | Their action p99 at 150 actions/s, median |
+| Client | The three rounds of the [table](benchmark-history.md#chat-backends) | Six more rounds | Their action p99 at 150 actions/s, median |
 | --- | --- | --- | --- |
 | Go SDK | 551, 618, 672 | 592, 559, 994, 538, 516, 577 | 60 ms |
 | Go backend | 516, 508, 743 | | |

@@ -24,7 +24,7 @@ conditions too, as many as fit in a program.
 ## A contended key
 
 Scripts of one partition queue in the sidecar and share a commit. Scripts with their own request IDs queue without sharing, so the
-[figures](../docs/benchmarks.md#redis-scripts) show what sharing gains: 13 to 19 times the rate. Sharing a commit among several IDs would need
+[figures](benchmark-history.md#redis-scripts) show what sharing gains: 13 to 19 times the rate. Sharing a commit among several IDs would need
 several records per program, and was not built.
 
 A conflict returns the current rows. The loser thus skips a fetch that the winner needs, which lets it overtake. A random backoff was rejected

@@ -134,7 +134,7 @@ Their 3M calls/s would leave 2.7 ms, which the gateways and the generator nearly
 
 ## 6f19b6b1 against beb1449a
 
-[Benchmarks](../docs/benchmarks.md#throughput-and-latency) has all three rounds. In the third the host withheld 3 to 11 cores from 6f19b6b1, and in the first up to 0.6 from either version.
+[Benchmarks](benchmark-history.md#throughput-and-latency) has all three rounds. In the third the host withheld 3 to 11 cores from 6f19b6b1, and in the first up to 0.6 from either version.
 This table has the second, in which it withheld at most 0.05. It is one pair of runs, and nothing was profiled.
 
 | | 6f19b6b1, `chat` | beb1449a, `chat` | 6f19b6b1, `chat-declared` |
@@ -148,5 +148,5 @@ This table has the second, in which it withheld at most 0.05. It is one pair of 
 
 - The work on the cost per call does not show in undeclared `chat`: the servers spend as much as before, at 2.3 times the floor on 3 nodes. Unloaded they spent more in every round: 66, 66 and 102 µs against 63, 59 and 53.
 - The declarations remove a third of the servers' cost on 24 nodes and a tenth on 3, with cache hit ratios of 0.91 and 0.98.
-- `burst` did gain. [In three rounds with little steal time](../docs/benchmarks.md#bursts-against-beb1449a), f1a6f77b had 8 to 27% more goodput and a baseline p99 that was 8 to 43% lower.
+- `burst` did gain. [In three rounds with little steal time](benchmark-history.md#bursts-against-beb1449a), f1a6f77b had 8 to 27% more goodput and a baseline p99 that was 8 to 43% lower.
   Its refusal p99 rose from 0.45 to 0.8 ms. These runs do not say which change caused either.
