@@ -297,3 +297,5 @@ After a drop, each storage node scans all its shards and deletes the keys, with 
 An index has the version of its part, the manifest the highest of those, and `backup.json` version 1.
 A part has `first_hash`, `last_hash`, `snapshot_id`, its totals, and its shard's `last_version`, `request_watermark_ms` and, in newer backups, `time_ms`. The part of an abandoned shard is empty and has
 an `abandoned_shard_id`, which the manifest repeats in `abandoned_shard_ids`. The request records of a version 1 backup count their 24 hours from the end of the backup.
+
+If only the metadata shard was abandoned, `backup` and `export` use the newest configuration that a node has cached.

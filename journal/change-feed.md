@@ -1,6 +1,6 @@
 # The change feed
 
-[docs/change-feed.md](../docs/change-feed.md) describes the feature, and [the storage format](../docs/storage-format.md#changes) its records.
+[docs/change-feed.md](../docs/change-feed.md) describes the feature, and [the storage format](../internal/kv/doc.go) its records.
 
 ## Problem
 
@@ -113,3 +113,17 @@ The leader samples its version every 5 s. On a full disk it keeps the last 30 s,
 
 At this rate the earlier rule refused for less than was expected: compactions freed enough for puts to resume, and the hour then went under a consumer that was no longer finishing. Changes that fill a disk within
 a minute still take the earlier path. The first version made reads quadratic, because the seek in an empty bucket passed the tombstones of all later ones. Each seek now has an upper bound.
+
+## Summary of the costs
+
+These figures come from `kvbench run feed`, `feed-viewers` and `feed-http-viewers` on the [benchmark machine](../docs/benchmarks.md), in two or three runs of 10 to 15 s on a busy host.
+The journal has each run of [the feed](change-feed.md#measurements) and of [the viewers](waiting-viewers.md#measurements).
+
+| Figure | Measured | Target |
+| --- | --- | --- |
+| Saturated throughput with the feed off | 1.13 to 1.27 million calls/s; 0.68 to 1.22 million before the feed existed | Unchanged: met |
+| The same with the feed and a consumer | 6%, 14% and 34% less than the preceding run, and 20% to 36% more server CPU per call | 10% less: **missed** |
+| A consumer's lag at 1,000 actions/s | p50 of 65 to 80 ms, p99 of 120 to 150 ms | |
+| From an acknowledgement to one of 10,000 viewers, beside that load | On four gateways, with the SDK or HTTP: p50 of 1 ms, p99 of 2 to 4.5 ms. On one gateway, in one run over HTTP: 8.5 ms and 2 s | 10 ms and 100 ms: met on four gateways |
+| Those viewers arrive at once | They have their cursors within 1.4 to 2.7 s. In the first second, action p99 is 60 to 90 ms with the SDK and 200 to 600 ms with HTTP. The viewers share a process with those actions | No effect: **missed** |
+| The changes of the current hour fill the disks, 600 MiB on 4 cores | If that takes two minutes, puts are refused for about 2 s and a consumer that keeps up continues. If it takes seconds, they are refused for up to 16 s. Gets continue | No effect: **missed** |

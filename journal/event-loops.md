@@ -173,3 +173,7 @@ Hashing and routing once per partition, and forwarding without decoding, were no
 
 Nothing on a loop waits. If a connection must not be read for a while, because its peer does not read its responses, its handler passes the
 loop to a new goroutine. The SDK, other operating systems and the simulation run the same handlers on one goroutine per connection.
+
+## Memory of a request
+
+A server keeps each request in pooled memory (`wire.Arena`) until it has responded, so an operation that goes to the log is copied first.

@@ -102,3 +102,53 @@ The final build ran only at half the scale, on six cores of a busy machine, once
 ## Size
 
 The code outside tests grew by about 90 lines, which misses the aim of less code. The named constants of this area went from 24 to 19.
+
+## The exact rules
+
+[The manual](../docs/limits.md#work-that-takes-turns) says what a client sees. These are the rules of v0.5.0.
+
+Work adds its cost to its tenant's
+debt, the server repays all debts in equal parts, and a tenant waits only for its own. Within a tenant, actions in progress go first.
+
+| Work | Queue on | Total rate | Beyond the tenant's share |
+| --- | --- | --- | --- |
+| HTTP refusals | Gateways and sidecars | 50 µs of CPU time in the time that one request waits for the CPU | It waits |
+| New HTTP connections; TLS handshakes, by remote IP address | Each port | At most half of the CPU time, and on an HTTP port 200 µs of it in the time that one request waits | It waits |
+| Results over 256 KiB | Gateways and storage nodes | 32 KiB in the time that a small request waits for the CPU, and at least 32 MiB/s | The read waits, or is refused at once |
+| Pages of the [change feed](../docs/change-feed.md#limits) | Gateways | One page in the time that one request waits for the CPU | The read waits, or is refused at once |
+| [Lookups](../docs/guarantees.md) without a partition key, which ask every shard | Gateways | 50 a second. A tenant may make 100 at once, or 50 beside another | The lookup is refused |
+| Pages of key listings, by namespace | Storage nodes | One page at a time per two request workers | The page waits, or is refused at once |
+
+The first four rates follow the delay of other requests, so that work runs at full speed while it delays none.
+
+### HTTP clients that ignore retry hints
+
+A refusal costs a gateway about 30 µs, so a client that retries at once could take all of its CPU. A refusal therefore waits for its tenant's
+turn before it is sent, and the client cannot use that connection meanwhile. Each served request with a small response pays for ten refusals,
+and a tenant can save about 500 of those.
+
+- A gateway sends about 1,700 refusals a second if requests wait 1 ms for the CPU, and ten times as many at 0.1 ms. Up to that rate they are immediate.
+- Beyond it, only that tenant's refusals become slow: *N* callers wait *N* divided by the rate. A refusal waits at most for the request's timeout, or for 1.2 s if that is longer.
+- A request that is admitted never waits in this queue.
+- On a connection that has carried several tenants, such as a proxy's, refusals pass at four times that rate. Beyond it, the proxy has to limit its own clients.
+
+### New connections
+
+A new connection has no tenant yet, so a gateway accepts it promptly and charges the tenant afterwards. If requests wait 1 ms for the CPU, it accepts about
+3,300 HTTP connections a second, and ten more for each that it serves. Beyond that rate, the connections of every tenant wait in the kernel's queue.
+That wait counts toward the request's timeout, and meanwhile the gateway suspends the caps on the age and the requests of open connections.
+
+A TLS handshake costs as much as eight connections. Remote addresses take turns, and each address's newest handshake goes first, so the backlog of a burst
+delays nobody after it. Once 64 handshakes of an address wait, its further connections stay in a queue of their own, where they hold only a file descriptor. If the port's
+[share of the descriptors](../docs/deployment.md#connections-and-open-files) is used up, the oldest of them is closed. A connection whose handshake has had no turn for 5 s is closed. A pool that opens connections faster than that loses its own
+requests, so give it enough idle connections or a bound on their number.
+
+### Large reads
+
+A large get that finds its tenant in debt takes a [second round trip](limits.md#the-exact-rules), and waits for its turn without holding memory.
+Scans and Redis replies take turns once their tenant has had a response that did not fit or came too early.
+
+The gateway refuses a request's large reads at once, as `overloaded`, if their predicted wait on it and on the storage node exceeds 1.2 s, or 3/5 of the
+remaining timeout. The prediction for a new action includes the later reads of the actions ahead of it. Large reads of the same rows in one batch wait one after
+the other, so each adds that wait again. The retry hint is twice the prediction, so the SDK retries only within a long timeout.
+An accepted read starts out of turn after 3/4 of its remaining timeout, or is refused if its tenant's debt already takes 1.2 s to repay.

@@ -67,3 +67,13 @@ No request waits for the limit. Each gateway reports its usage to the leader of 
 - Actions in progress are refused only once the tenant is 20 s of its limit in debt, and no new action has been admitted for 2 s. That is how a service that only continues the actions of others is limited.
 - The 10% hold over a minute or 100 actions, whichever takes longer. If the actions themselves last over about 10 s, the rate swings between a tenth and twice the limit, and holds over several minutes.
 - If that leader fails, the gateways keep their fractions for 3 s and turn to the next, which takes over the debts. A burst in that time is throttled late, and debt above 20 s of the limit is dropped: bursts of 30 times the limit with a failover every 12 s averaged up to 1.35 times the limit. A network partition can give each side the whole limit. Gateways of an earlier release ignore it.
+
+## Exact rules that the manual leaves out
+
+`max_fleet_calls_per_second` holds within 10%, however the tenant's calls are spread over the gateways. That is an average over a minute or 100 actions, whichever takes longer,
+and over several minutes if actions last more than 10 s.
+
+- The limit refuses an [action](../docs/overload.md#what-to-do-in-a-service) at its first request, so mark your actions. Priorities have no effect.
+- A burst may use one second of the limit, or ten actions if that is more. A sudden jump passes for up to half a second, and the tenant repays it over about 10 s.
+- Actions in progress are refused only when the tenant has exceeded its limit by 20 seconds' worth of calls.
+- A failover can let a burst through, and a network partition can give each side the whole limit.

@@ -47,3 +47,9 @@ in a request share the lookup. `BenchmarkRead` and `BenchmarkApply` have the sam
 The reader of headers first was a field of each batch, which added 380 bytes to every commit, and is now pooled.
 
 The first read after a hash of 1,000,000 fields has expired takes 0.6 s, because it passes them all once. That is the cost of [any dead rows](dead-rows.md).
+
+## Exact rules that the manual leaves out
+
+`EXPIRE` and `PERSIST` replace the TTL of every row of a hash and change its version, at a constant cost. Fields that Redis commands add later inherit
+that expiry, as long as the first row still has it. A TTL that the SDK or the HTTP API sets belongs to one row: `HSET` removes it, and `HINCRBY` keeps it. For a hash with only such TTLs, `TTL` reports the time that
+its first 65,536 rows share, or -1. Once such TTLs have ended between two `EXPIRE` or `PERSIST` commands on 256 occasions, those commands no longer extend or remove them in that hash.

@@ -66,3 +66,15 @@ the links have a history.
 
 A node with a slow disk transfers a leadership only to a voter that has disk space, takes writes and is not shedding load.
 A node with slow reads keeps its vote, and also keeps the leadership of a shard that has no quorum without it.
+
+## Data directories, and other details
+
+A node checks its data directory twice a second, because writes to an open file succeed even after the file is deleted.
+
+- If the directory or its files were deleted, moved or unmounted, or a write fails with an I/O or permission error, the process exits and names the cause.
+- If the file system is out of inodes or quota, the disk counts as full.
+- If the file system reports no size, as ramfs does, the node keeps no reserve and the status shows 0 free bytes.
+
+In a fleet of 64 gateways or more, a gateway without traffic can take up to 12.5 s to start probing. If an evicted node has not transferred its leaderships within 200 ms, the followers elect
+new leaders without it. A hot shard that saturates only its leader's network link looks like a slow node. A node that most of its peers cannot reach gets a new replica only if no other node can take it,
+and a node whose release is too old gets none.

@@ -16,7 +16,53 @@ disappearance of its key. The heat map of a burst report has cells of at least 2
 | `broken_action_ratio`, `midway_failure_ratio` | Burst reports only, for the actions that arrived during a burst: the broken actions over those that had a request served, and the share of the failures that were midway |
 | `frames_per_action` | In `steady`, each request and response of the data path, Raft included, less the idle rate of the following 2 s. Choose a rate at which actions share no frame, such as 40. It is `null` unless every server has `kvgate_frames_total`. In other scenarios, the clients' requests, with retries and hedges |
 | `client_requests_per_action`, `probe_frames_per_action`, `heartbeat_frames_per_second` | `steady` only: the clients' requests, and the frames that are not on the data path |
+| `offered_actions` | The sum of `succeeded_actions`, `refused_actions`, `failed_actions` and `dropped_actions` |
+| `midway_failed_actions` | Unsuccessful actions that had an answered call, or a write with an unknown outcome |
+| `client_cpu_us_per_call` | The CPU time of kvbench with its SDK and checker. Like the servers', it needs `/proc` |
+| `cache_hit_ratio` | The share of the reads of cached prefixes that the gateways answered. It rises with `--warmup` |
+| `trials`, `series`, `parameters` | The trials of a capacity search, the figures of each `interval`, and the scenario as it ran |
 | `refusal_p99_ms`, `generator_lag_p99_ms` | The duration of refused stages; the delay before actions start |
+
+Each wrong answer names the rule that it breaks.
+
+| Rule | The store... |
+| --- | --- |
+| `corrupt` | returned bytes that no write produced, or a page out of order |
+| `wrong_key` | returned another key's value, or a value for a key that was never written |
+| `stale` | returned something older than a write or read that had finished before the call began |
+| `lost` | missed a key that cannot have been deleted or expired, or omitted a message from a page |
+| `extra_write` | applied a write twice, or counted a refused increment |
+| `refused_applied` | returned a write that it had reported as not applied |
+| `condition` | accepted an outdated version, or rejected the current one |
+| `expiry` | returned a key more than `expiry_tolerance` after its TTL |
+
+## Burst figures
+
+On Linux `burst` pins the servers to 44% of the CPUs that kvbench may use, and itself to the rest.
+
+| Field | Meaning |
+| --- | --- |
+| `recovery_seconds` | From the end of the last burst and its slowdown until every window for 30 s has an action p99 within 1.5 times `baseline_p99_ms`. A window is 2 s and at least 2,000 actions. `null` if that never happens |
+| `late_p99_ms`, `late_p99_ratio` | The p99 of all actions from 30 to 60 s after that end, and its ratio to `baseline_p99_ms`. It is less noisy than the recovery time. `null` in a shorter run |
+| `max_concurrency_ratio`, `final_concurrency_ratio` | The busiest gateway's outstanding calls over the mean, measured at the clients in windows of 5 to 15 s: the worst window from 2 s after the burst, and the last. A shorter run is one window |
+| `burst_goodput_ratio` | Successful actions per second during the bursts, over capacity. It can exceed 1, because capacity is limited by latency |
+| `burst_offered_load` | Offered actions per second during the bursts, over capacity |
+| `refusal_p99_ms`, `burst_admitted_p99_ms` | The duration of refused stages (0 if there were none), and of the actions that succeeded during the bursts |
+| `action_p50_ms`, `action_p99_ms` | The baseline period, without its last second, whose actions the first burst can delay. The other common fields cover the whole run |
+| `baseline_p99_ratio`, `baseline_concurrency_ratio` | The noise: the worst windows before the first burst |
+| `steal_seconds`, `peak_stolen_cpus` | The CPU time that the hypervisor withheld from the machine, and the most CPUs that it withheld over 2 s. It raises p99 in the same intervals, which can hide a miss in the baseline and cause one later. `timeline` has `stolen_cpus`. The verdict ignores both |
+| `after_burst_queue_delay_ms`, `after_burst_gateway_cpu_utilization` | Medians over time of the worst gateway's probe round trip, and of the gateways' mean CPU use |
+| `peak_write_amplification` | The highest rate of write attempts over 2 s, relative to the baseline. LIFO clients only |
+| `elections`, `refused_writes_applied`, `peak_gateway_rss_mib` | Over the whole run |
+| `tenants` | Each tenant's success ratio and p99 during the bursts, and its p99 before |
+| `timeline`, `gateways`, `bursts` | Per interval: offered load, goodput, p99, each gateway's concurrency, CPU and queue delay |
+
+In the test `RandomWorkloads`, a seed draws the number of calls and stages, the position and share of the writes, the skew, the value size, the tenants,
+the kind of client, the size of the burst, the cost of a frame (from a third to three times the default), the tier that is the
+bottleneck, and one slow machine. The test searches for the capacity, runs two bursts and checks every answer. A seed takes one
+core for a few minutes. `-workloads.series` prints every interval, `-workloads.network-delay` slows every link, and
+`-workloads.capacity` skips the search for the first burst. After the first burst, recovery must hold for 4 s in windows of 500 actions.
+The second has the baseline, the windows and the final 60 s of `burst`, and must meet both recovery bounds.
 
 ## Overload figures
 
@@ -38,7 +84,7 @@ disappearance of its key. The heat map of a burst report has cells of at least 2
 | `status_names_node` | 1 if the cluster status, halfway through, gives the disturbed node another state than a healthy one or names it in a problem |
 | `fault_baseline_traffic_success_ratio` | The share of the baseline traffic that succeeded from `fault_delay` on |
 | `worst_window_p99_ratio` | The highest p99 of the whole run's 2 s windows, over the median |
-| `recovery_seconds`, `max_concurrency_ratio`, `elections`, `peak_gateway_rss_mib` | The fields of [every burst report](../docs/bursts.md#the-burst-scenario) |
+| `recovery_seconds`, `max_concurrency_ratio`, `elections`, `peak_gateway_rss_mib` | The fields of [every burst report](#burst-figures) |
 
 The proxy models a loss as a stall of the connection for 200 ms, doubled for each consecutive loss. The kernel still acknowledges data on a blocked
 connection, so the node appears silent. With `source.own_process`, a second process sends the misbehaving tenant's traffic, so that it cannot delay the

@@ -203,3 +203,64 @@ still 1.5 to 2.9 times their p99 alone.
 - Scan pages and Redis replies are built before they are reserved or paced.
 - A sidecar's HTTP API reserves a response only after its SDK client has received it.
 - Under a flood of 4 MiB puts fewer were served than before the ledger, in runs of 3 s with small counts: 9 to 17 against 26 on the binary protocol.
+
+## The exact rules
+
+[The manual](../docs/limits.md) gives the limits and their effects. These are the rules of v0.5.0.
+
+| Pool | Holds | Gateway | Storage node |
+| --- | --- | --- | --- |
+| Calls | Calls that are admitted and not yet answered | 131,072 | 131,072 |
+| Requests | Requests, from their first byte until their response; of HTTP headers, what exceeds 8 KiB while they arrive; of an SDK connection, an incomplete TLS record above 4 KiB. On a gateway, also their unwritten copies to storage | 40 MiB | 64 MiB |
+| Responses | Results, from the read until they are written to the socket | 48 MiB | 128 MiB |
+| HTTP connections | Apart from those that [wait for a change](../docs/change-feed.md#limits) | 2,048 | |
+| SDK connections | | 4,096 | |
+| Watchers | Clients' long polls for the gateway list | 16,384 | |
+
+These limits keep a gateway's process under 256 MiB plus its [cached rows](../docs/gateway-cache.md); with TLS, that needs a build with Go 1.26. On a storage node, allow 640 MiB for traffic beyond `--cache-size`,
+because a result and its encoding exist together for a moment and the garbage collector needs headroom. A sidecar's HTTP API has
+a gateway's pools, and its [Redis connections](../docs/redis.md#limits) have their own. A storage node also holds at most 64 MiB of log entries that it has
+received and not processed; their leaders send any others again.
+
+One rule divides each pool. A request is granted if its tenant and its peer then hold, together, at most three times what is
+still free. The peer is whatever the transfer waits for: a storage node, an election, or the client's connection. For an action in
+progress the factor is four, so new actions are refused first.
+
+| Situation | Largest share for new actions | What still works |
+| --- | --- | --- |
+| One tenant floods the server | 75% | Other tenants, which divide the rest by the same rule |
+| One tenant's requests wait for a slow storage node | 60% | Other tenants, and the same tenant on other nodes |
+| One connection does not read its responses | 60% | Other tenants, and the same tenant on other connections |
+
+Two exceptions keep any size from starving the others. Transfers of up to 256 KiB have a further quarter of each byte limit to
+themselves, and a transfer passes when it is the only one of its size class. So the largest valid batch always succeeds on an idle server.
+Such a transfer counts as at most 75% of the pool, so other tenants keep a quarter.
+
+Connections beyond a tenant's share are not refused, but at the port's limit each new connection replaces the oldest of them. An HTTP connection
+is never replaced while its request executes, so a request beyond the share gets 429 if it would leave under an eighth of the connections free or replaceable. An SDK connection and its incomplete requests count for its token's tenant, or without tokens for that of its latest request.
+
+Tenants in the [configuration](../docs/configuration.md) have accounts of their own on a gateway. Other names, and all names on a
+storage node, are hashed to 4,096 accounts, so two of them occasionally share one. Weights do not apply to these limits.
+
+| Limit | Value | Past it |
+| --- | --- | --- |
+| One atomic batch, Redis command, transaction or script | 64 MiB: for example, loading 1 GiB of values, or pushing 30,000 elements to a list with a tagged key of 1 KiB | `too_large` or `ERR`, and nothing is applied. Redis reads have this limit too |
+| The writes that a shard applies together | 32 MiB. Beyond that, each request still gets 64 KiB plus 16 times its size | The rest of the request waits behind the shard's other writes. It gets `overloaded` at its timeout, or if not even its next write fits |
+
+A storage node reserves a large value, a Redis reply or the rows of a scan page before it copies them, and refuses the read if its tenant
+has no room. The node sends the large responses of the tenant that holds the least first.
+
+A gateway cannot know a result's size in advance. While a tenant has room, the gateway takes whatever storage sends, in one round trip.
+Once a response of that tenant has not fitted, and until 2 s after the last one, storage sends it only 256 KiB per request and reports
+the size of each further result. The gateway reserves that size and asks again, or refuses the read. Small reads, writes and
+other tenants never pay the second round trip.
+
+A gateway discards a storage response that arrives when the whole pool is full. Its reads are refused, and a write in the same
+batch may end as `outcome_unknown`. A sidecar charges an HTTP batch for each gateway response as it arrives, and refuses the reads that do not fit.
+
+While a gateway's pool refuses requests, the gateway disconnects clients that have held memory for over a second, if they
+and their tenant hold more than is free. It frees about a sixteenth of the pool each second, plus all that exceeds the limit. A slow client that harms no other is left alone until its [timeout](../docs/api.md#limits).
+
+Refusals and the answers to pings and probes cannot be refused. Once 6 MiB of them wait for SDK connections whose sockets are full, the gateway closes those that hold the most.
+
+`--unsafe-disable-overload-protection` removes the three pools' limits and the HTTP port's queues and those of large reads. Quotas and the other queues remain.

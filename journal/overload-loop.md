@@ -189,3 +189,39 @@ Five of those have one bursting tenant. The sixth, 4156, broke 1.4% of its actio
    Only queues that favour steady flows would remove that.
 2. **Gateways with a few actions per second** need about a second to tell a burst from noise. With 20 stages, admitted actions then come close to a timeout of 2 s.
 3. **The package has 29 named constants,** but several thresholds are small multiples of them.
+
+## The exact rules
+
+[The manual](../docs/overload.md#how-it-works) gives the outline. These are the rules of v0.5.0. A flow counts as steady if it has not doubled, or if its growth is under a sixteenth of the largest.
+A partition that the actions have always read is never blamed.
+
+**It measures the delay.** A storage node measures how long it holds reads and writes. A gateway measures the wait for its CPU and
+for the network, but not a request's wait behind its own connection. While nothing is shed, each learns the usual delay and a **tolerance**: half of a request's usual latency, network
+included, plus four mean deviations, and at most about 15 ms.
+
+**It detects an overload.** It reacts within tens of milliseconds if a queue consists of work beyond the usual load, or if one flow has doubled beside steady ones and a queue forms. During a
+burst, a gateway also reacts to its own unanswered calls. Otherwise the delay must exceed the **limit** for 200 ms and keep growing, or stay
+above it for up to 2 s, so a pause causes no refusals. A constant delay at the usual load is no overload
+while it takes under about half of an action's timeout, and after 10 s the server accepts it. The limit is the largest of 25 ms, 1/64 of the requests' timeout, and 100 ms divided by the
+stages of an action. A gateway lowers it for actions of more than 12 stages, and a storage node for more than 24. A storage node is also overloaded when compactions fall behind on it and on a peer, and then sheds new actions down to
+the write rate that it can sustain.
+
+**It holds the delay at a target,** by setting a **level** for each flow. At level *L*, the fraction e<sup>-*L*</sup> of the flow's new actions is admitted.
+The levels admit the server's throughput times the target over the delay.
+
+| Situation | Target |
+| --- | --- |
+| Steady flows share the server with a burst | The usual delay plus half the tolerance |
+| Any other overload | The usual delay plus twice the tolerance, or plus 67 ms divided by the stages if that is more |
+| The demand nearly fits | The limit |
+
+Short timeouts lower the last two targets, so that one queue takes at most an eighth of an action's remaining time.
+
+If shedding cuts the throughput to a third without lowering the delay, the load is not its cause, and the server accepts that delay.
+A disk or a route whose delay varies widely can therefore cause one short period of refusals. They last if the delay takes about three quarters of the actions' timeout.
+
+**Gateways and clients refuse.** Every response carries the levels. A new action may reach any storage node later, so a gateway applies the levels of all nodes that
+lead a shard. Each node also reports how much of its load comes from the actions whose first request reached it. The gateway sheds those first, and the others only
+as far as that is not enough. With a shard key, one slow machine therefore refuses mostly its own users. A node that leads no shard counts only while it sheds for its compactions. Storage nodes never refuse by their levels. The SDK refuses without sending
+once a gateway has returned a storage node's level, or its last two gateways agree. A level that is not renewed fades within 1 s.
+A request repeats the level that admitted its action, from which servers estimate the demand. A gateway believes that only up to the flow's highest level of the last few seconds.

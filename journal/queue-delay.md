@@ -40,3 +40,6 @@ other two CPUs are less than half used. Closing connections moves load slowly wh
 
 At `--rate 1400`, while other work used those two CPUs, the median delay was 395 ms against 91 ms, and 9% against 42% of actions
 were unsuccessful.
+
+In the runs of [the manual](../docs/bursts.md#queue-delay-at-modest-cpu-use), the worst delay was 300 ms or more in 34% of the intervals without protection, and in none with it.
+Plain HTTP clients sent 71% of new connections to the shared CPU.

@@ -176,3 +176,21 @@ Reads of declared prefixes go to the [gateway cache](../docs/gateway-cache.md) i
 8 such partitions, each of at most 1,024 rows and 128 KiB, and answers gets from it. Each request still validates the snapshot, but that costs a replica
 only a lookup in memory, and the three replicas share it. After a write the gateway loads the partition again. It backs off, up to 8 s, from a partition that
 changes too often, and drops its snapshots after 10 s with little traffic. Among the replicas it prefers those that shed no load, and then the one in its own zone.
+
+## The proofs and their invariants
+
+One proof uses a replica's **touch index**: the highest index in its log, applied or not, of an entry that may change the requested keys. Every committed
+entry is in the log of one of any two voters, so data that includes both touch indexes includes every acknowledged write.
+
+| When | The gateway asks | The proof |
+| --- | --- | --- |
+| The request has no write | The leader for the data, and a follower for its term | The follower has seen no higher term |
+| The leader is late or [unreachable](../docs/health.md#a-shard-without-a-reachable-leader) | The other replicas for the data | The data includes two touch indexes |
+| The partition gets about a tenth of the gateway's calls or more | Any two replicas for their touch indexes | The gateway's snapshot of the partition includes both |
+
+A gateway keeps up to 8 such snapshots, each of at most 1,024 rows and 128 KiB. The proof depends on these invariants:
+
+- Both replicas are voters of the same configuration, which is not joint and has at most three voters. Both have reached their [floor](../docs/architecture.md#restarts).
+- An entry whose keys the replica does not know, such as a split or an entry from before a restart, touches every key.
+- A follower serves nothing that its leader has not applied, because a later read at the leader could return an older value.
+- A row that has expired by either replica's time is read at the leader.

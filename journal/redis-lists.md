@@ -56,3 +56,11 @@ encoding. Valkey's `LSET` accepts the index -2^63 on a short list; kvgate answer
 
 A backup holds the list rows as they are stored, and an export decodes them, so `backup` may now import `rediscmd`. A later change of
 the list layout therefore has to convert the rows of backup format 3.
+
+## Exact rules that the manual leaves out
+
+The SDK and the HTTP API do not see a list, but deleting its whole partition removes it. If they write under its key, a row with the empty sort key hides the list,
+and the list hides other rows from Redis commands. `DEL` removes them all.
+
+Backups and exports include lists. An import sends `KVGATE.LRESTORE key index element expires_at_ms`, which
+truncates the list to `index` elements, appends `element` and sets the expiry time (0 for none).

@@ -175,3 +175,18 @@ If such a client closes a connection without reading all replies, as when the si
 `OUTCOMEUNKNOWN` without a request ID, so read their keys. A pipeline of 4 KiB or more then ends with a line that is not valid RESP, and the client reconnects.
 A resend is the next pipeline within a minute from the same host that has the same first write without a request ID, and the same 256 bytes after it. If the client had waited for 80% of its timeout, so is every
 such pipeline for one more timeout, which can refuse another caller's identical write.
+
+## Exact rules that the manual leaves out
+
+A batch [locks its partitions](../docs/architecture.md#ordered-redis-writes), so other operations on them wait for about two commits. The sidecar uses no batch for fewer than five
+changes of partition, under contention or high load, or before the cluster has entry version 5. `KVGATE.ONCE`, a watched transaction and a command above 64 KiB end a batch.
+
+- A batch applies all of its writes or none, unless an outage of over 24 hours begins during it.
+- After an unknown outcome, the sidecar resolves that write before the connection's next command, so it cannot apply later. Until it can, those commands get `UNAVAILABLE`.
+- If a command is refused, times out, has an unknown outcome or is `FENCED`, the rest of its pipeline on that partition is refused too. If it was a write,
+  so is the rest on other partitions. `KVGATE.LOOKUP` and `KVGATE.RESOLVE` still run.
+
+With `--ordering=partition`, the last two rules affect only the failed command's partition.
+
+The protocol does not mark the end of a pipeline, so the sidecar ends it at the first pause in the input after it has answered the failure. For an order that holds through any pause of the
+sender, wait for the reply of the earlier write, or use a transaction. Callers that share a connection, as with ioredis, node-redis or Lettuce, form one pipeline and are refused together, unless they name [actions](../docs/redis.md#actions).

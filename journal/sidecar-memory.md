@@ -24,3 +24,14 @@ In both runs of the first input, a gateway refused the first of four 4 MiB reads
 
 The first read of a large value is still made without a reservation in the sidecar. Gateways bound how many of those are in
 flight. Passing the sidecar's reservation on to the storage node would avoid that read, and was not built.
+
+## Exact rules that the manual leaves out
+
+| Limit | Value | Past it |
+| --- | --- | --- |
+| Inline command; any command before `AUTH` | 64 KiB; 16 arguments of 4 KiB, and 8 KiB in all | The connection closes |
+| Arguments of all running commands across partitions that have over 256 | 131,072 | `OVERLOADED` after `--timeout` |
+| Replies of all connections | 128 MiB, and 32 MiB more for small ones | After `--timeout`, a read gets `OVERLOADED` and a write `OUTCOMEUNKNOWN` |
+| Incomplete or waiting commands and open transactions | 64 MiB in all | `OVERLOADED` |
+| Operations that wait for the cluster | 131,072, and down to 4,096 while the cluster is slow | `OVERLOADED` for long pipelines |
+| Unresolved unknown outcomes of one connection | 8,192, or fewer once all take 16 MiB | `UNAVAILABLE` until they are resolved |

@@ -220,3 +220,20 @@ While new commands keep arriving on a shared connection, one that has waited for
 a pipeline that arrives within half that time, gets 16 MiB ahead, or comes on a connection that has only sent blocks of 4 KiB or more, as from a program that feeds `redis-cli --pipe`.
 So are redis-py, go-redis and any connection with a declared [client timeout](../docs/redis.md#client-timeouts), including none.
 A loader that flushes each command, such as `python -u`, looks like a shared connection, so start it with `KVGATE.CLIENTTIMEOUT 0`.
+
+## Exact rules that the manual leaves out
+
+Unlike Redis, kvgate [refuses work under overload](../docs/overload.md). The sidecar answers `OVERLOADED` at once when the gateways are shedding, or when its own clients wait too long.
+The latter takes more than 128 waiting pipelines that add 1/16 of `--timeout` to the wait, or 8 for named actions that wait over an eighth of it.
+
+- A pipeline is admitted or refused as a whole, in parts of 10,000 commands.
+- A connection that sends its next command within 100 ms of a reply stays admitted for up to 10 s, unless the overload deepens. So keep the
+  commands of one user action in one pipeline or on one connection, or [name the action](../docs/redis.md#actions).
+- While it sheds, the sidecar can delay replies by up to 67 ms, to recognize the next steps of admitted actions on other connections.
+- On a shared connection, a command that has waited for 3/4 of `--timeout` is refused, with all behind it. Bulk loads, redis-py and go-redis are exempt.
+  Start a loader that flushes each command with `KVGATE.CLIENTTIMEOUT 0`, which exempts it too.
+
+The sidecar cannot see commands that wait for a connection in your client's pool, so give that wait a timeout.
+
+A sidecar remembers the last 16,384 admitted actions. A slow command of one action also delays, on a busy sidecar, other actions of priority 0. Commands outside an action, and those of several steps
+such as `HSCAN` or an `MGET` across partitions, wait for all earlier commands and delay all later ones.

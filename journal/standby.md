@@ -64,3 +64,13 @@ On real processes, a Redis pipeline's reads got `READONLY` when they shared a pr
 
 The tester saw a switchover wait for over 75 s beside five slow backups, because each read of a shard's state took one of a node's 16 snapshot slots. Such reads now set `state_only`, and have a limit of their own.
 Seeding still shares the slots with backups, and a killed worker holds its slots for a minute.
+
+## Lag, first copy and switchover
+
+Both clusters, the worker and the load shared 4 vCPUs. Each cluster had 3 storage nodes and 12 shards, and a proxy added a round trip of 60 ms between the worker and the source. Each figure is from one run.
+
+| Figure | Measured |
+| --- | --- |
+| Lag under `kvbench run steady --workload chat`, at 50 to 150 actions/s | p50 of 0.5 s and at most 0.6 s; at most 1.4 s while the benchmark loaded its users. The target is 2 s |
+| Seeding 0.4 million rows (200 MiB); 1.6 million (810 MiB) | 13 s; 19 s, with one worker of at most 150 MB |
+| Time without writes in a switchover | 0.7 s |

@@ -18,7 +18,17 @@ One gateway on its own CPU served `small-batch`, and shed from about 19,000 acti
 - The CPU time is too high at a low load, because a busier server handles more calls per wake-up. It also falls once the server sheds.
 - `-ln(1 - cpu)` is nearly linear too, but needs a constant for its end, and would read about half if a server with many CPUs stalled at 80%.
 - The square needs no constant, and was chosen from this table and from `chat` on one shared CPU. It is a fit and no law: a workload with nothing to batch would read too low at half its capacity.
-  `write-heavy`, `large-put` and `flat` were run only afterwards. [Usage and headroom](../docs/usage.md#headroom) has the results. They are within 10% of 1 where actions first fail, and up to 0.3 off in between.
+  `write-heavy`, `large-put` and `flat` were run only afterwards. The next table has the results. They are within 10% of 1 where actions first fail, and up to 0.3 off in between.
+
+These figures are from `kvbench run steady --workload NAME --rate RATE` on four vCPUs of a busy AMD EPYC machine, with three storage nodes and one gateway. Each is one run of 8 s.
+
+| Workload | Bottleneck | Actions/s: utilization | First unsuccessful actions |
+| --- | --- | --- | --- |
+| `small-batch` | A gateway on one CPU | 5,000: 0.28; 10,000: 0.62; 17,000: 0.93 | 20,000: 0.94 |
+| `chat` | Storage on one CPU | 60: 0.19; 120: 0.81; 180: 0.84 | 240: 1.00 |
+| `write-heavy` | Storage on one CPU | 15: 0.05; 30: 0.77; 40: 0.94 | 50: 1.00 |
+| `large-put` | Storage on two CPUs | 1,000: 0.11; 3,000: 0.41; 4,000: 0.71 | 6,000: 0.94 |
+| `flat` | Everything on two CPUs | 100: 0.12; 200: 0.53; 400: 0.92 | 500: 1.09 |
 
 So the figure is the larger of the squared CPU share and the state of admission control. The latter also covers disks and compactions, and gives the demand over the capacity while the server sheds.
 

@@ -12,7 +12,7 @@ import (
 
 // From wire.RuleKeyedRecords on, a record has neither its request ID nor its partition key. Its name is a digest of the ID,
 // which a lookup by ID alone searches for, and a digest of the partition key, keyed by the ID. Neither depends on the
-// namespace or the cluster, so a backup can carry them anywhere. docs/storage-format.md has the collision probabilities.
+// namespace or the cluster, so a backup can carry them anywhere. doc.go has the collision probabilities.
 const (
 	recordNameBytes     = 18
 	opaqueIDDigestBytes = 10

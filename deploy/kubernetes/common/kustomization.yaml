@@ -5,4 +5,4 @@ namespace: kvgate
 images:
   - name: kvgate
     newName: registry.example.com/kvgate
-    newTag: v0.1.0
+    newTag: v0.5.0

@@ -1,5 +1,5 @@
 // Package layout has the encodings that the state machine shares with its caches: rows, and the parts
-// and bounds of keys. docs/storage-format.md describes them.
+// and bounds of keys. The documentation of package kv specifies them.
 package layout
 
 import (
