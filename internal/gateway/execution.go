@@ -7,32 +7,16 @@ import (
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/gateway/readplan"
-	"github.com/kiwave/kvgate/internal/telemetry"
 	"github.com/kiwave/kvgate/internal/topology"
-	"github.com/kiwave/kvgate/internal/tracing"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // execution is one admitted request. It is driven by storage responses, one timer and view changes,
 // each of which locks mutex and ends with unlockAndContinue.
 type execution struct {
-	gateway   *Gateway
-	request   *wire.Request
-	namespace *wire.Namespace
-	callCount int
-	info      admission.RequestInfo
-	// leaders is the result of findLeaders.
-	leaders nodeSet
-	// level is the shedding level under which the request was admitted.
-	level      float32
-	resources  resources
-	receivedAt time.Time
-	// schedulerDelay estimates the wait before receivedAt.
-	schedulerDelay time.Duration
-	deadline       time.Time
-	reply          func(*wire.Response)
-	span           *tracing.Span
-	tenantMeter    *telemetry.TenantMeter
+	admittedRequest
+	resources resources
+	reply     func(*wire.Response)
 
 	mutex     sync.Mutex
 	startedAt time.Time
@@ -105,11 +89,6 @@ func (e *execution) start(now time.Time) {
 		e.abortLocked("the gateway shut down")
 	}
 	e.unlockAndContinue(now)
-}
-
-// getQueueDelay returns how long the request had waited when the work on it began at startedAt.
-func (e *execution) getQueueDelay(startedAt time.Time) time.Duration {
-	return startedAt.Sub(e.receivedAt) + e.schedulerDelay
 }
 
 func (e *execution) prepareTaskLocked(now time.Time, index int, operation *wire.Operation) {

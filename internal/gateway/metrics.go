@@ -146,11 +146,11 @@ func (g *Gateway) countArrival(now time.Time, request *wire.Request, callCount i
 	return g.telemetry.RecordArrival(now, request, callCount, queueDelay)
 }
 
-func (e *execution) countCompletion(latency time.Duration, results []*wire.Result) {
-	g, callCount := e.gateway, e.callCount
+func (r *admittedRequest) countCompletion(latency time.Duration, results []*wire.Result) {
+	g, callCount := r.gateway, r.callCount
 	g.metrics.callSeconds.Add(float64(callCount) * latency.Seconds())
 	g.metrics.latency.Observe(latency.Seconds())
-	g.telemetry.RecordCompletion(e.tenantMeter, e.request, results, callCount, latency)
+	g.telemetry.RecordCompletion(r.tenantMeter, r.request, results, callCount, latency)
 	var readCount, writeCount float64
 	for _, result := range results {
 		switch result.Code {
@@ -167,8 +167,8 @@ func (e *execution) countCompletion(latency time.Duration, results []*wire.Resul
 	}
 }
 
-func (e *execution) countRefusals(cause string, callCount int) {
-	e.gateway.countRefusals(e.request.Tenant, cause, callCount)
+func (r *admittedRequest) countRefusals(cause string, callCount int) {
+	r.gateway.countRefusals(r.request.Tenant, cause, callCount)
 }
 
 func (g *Gateway) countRefusals(tenant, cause string, callCount int) {

@@ -56,8 +56,8 @@ func (c clusterSample) GetRank(nodeIndex int32) readplan.Rank {
 	return readplan.Rank{LateAt: node.timing.lateAt.Load(), IsShedding: node.report.Load() != nil, IsSameZone: node.zone == c.zone}
 }
 
-func (e *execution) newReadPlan(now time.Time) readPlan {
-	g := e.gateway
+func (r *admittedRequest) newReadPlan(now time.Time) readPlan {
+	g := r.gateway
 	return readPlan{Cluster: clusterSample{view: g.view.Load(), age: now.Sub(g.startedAt), zone: g.config.Zone}}
 }
 

@@ -96,7 +96,8 @@ func (g *Gateway) executeWithResources(
 // startRequest calls reply exactly once. It returns nil if the request was not admitted.
 func (g *Gateway) startRequest(request *wire.Request, receivedAt, deadline time.Time, sizeBytes int, held resources, reply func(*wire.Response)) *execution {
 	now := time.Now()
-	e := &execution{gateway: g, request: request, receivedAt: receivedAt, deadline: deadline, resources: held, reply: reply}
+	e := &execution{resources: held, reply: reply}
+	e.gateway, e.request, e.receivedAt, e.deadline = g, request, receivedAt, deadline
 	e.span = tracing.StartSpan(g.config.Tracer, spanName, request, receivedAt)
 	if response := g.admit(now, e, sizeBytes); response == unknownNamespaceResponse {
 		g.answerUnknownNamespace(now, e, sizeBytes)

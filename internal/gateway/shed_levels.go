@@ -50,21 +50,21 @@ func (m *fanOutMeter) addSample(leaderCount int) {
 
 // findLeaders sets e.leaders to the nodes that lead the request's shards, if they matter: for the first request of a
 // named action, and while a node sheds. It leaves out a named action's cached partitions, whose reads mostly reach no leader.
-func (e *execution) findLeaders(now time.Time, view *view) {
-	isStart := !e.info.InProgress && !e.info.IsStandalone
-	if e.leaders = (nodeSet{}); !isStart && !e.gateway.isStorageShedding(now) {
+func (r *admittedRequest) findLeaders(now time.Time, view *view) {
+	isStart := !r.info.InProgress && !r.info.IsStandalone
+	if r.leaders = (nodeSet{}); !isStart && !r.gateway.isStorageShedding(now) {
 		return
 	}
-	for _, operation := range e.request.Operations {
-		if !e.info.IsStandalone && !operation.IsWrite() && e.namespace.IsCached(operation.PartitionKey) {
+	for _, operation := range r.request.Operations {
+		if !r.info.IsStandalone && !operation.IsWrite() && r.namespace.IsCached(operation.PartitionKey) {
 			continue
 		}
-		if index := view.findNode(view.table.FindRoute(operation.RoutingHash(e.request.ShardKey)).LeaderNodeID); index != noNode {
-			e.leaders.add(int(index))
+		if index := view.findNode(view.table.FindRoute(operation.RoutingHash(r.request.ShardKey)).LeaderNodeID); index != noNode {
+			r.leaders.add(int(index))
 		}
 	}
 	if isStart {
-		e.gateway.startFanOut.addSample(e.leaders.countNodes())
+		r.gateway.startFanOut.addSample(r.leaders.countNodes())
 	}
 }
 

@@ -85,30 +85,30 @@ var (
 )
 
 // describeAction adds to a storage request what the node needs to charge the action's flow.
-func (e *execution) describeAction(request *wire.Request) {
-	request.ActionId, request.Priority, request.ActionInProgress = e.info.ActionID, e.info.Priority, e.info.InProgress
-	request.IsStandalone, request.ActionPartition, request.ShedLevel = e.info.IsStandalone, e.info.Partition, e.level
-	request.DelayToleranceUs = uint32(e.gateway.admission.GetTolerance().Microseconds())
-	if e.request.ActionOrigin != 0 {
-		request.ActionOrigin = e.info.Tenant
+func (r *admittedRequest) describeAction(request *wire.Request) {
+	request.ActionId, request.Priority, request.ActionInProgress = r.info.ActionID, r.info.Priority, r.info.InProgress
+	request.IsStandalone, request.ActionPartition, request.ShedLevel = r.info.IsStandalone, r.info.Partition, r.level
+	request.DelayToleranceUs = uint32(r.gateway.admission.GetTolerance().Microseconds())
+	if r.request.ActionOrigin != 0 {
+		request.ActionOrigin = r.info.Tenant
 	}
 }
 
 // buildLoad returns the gateway's load and the current shedding of the request's flow.
-func (e *execution) buildLoad(now time.Time) *wire.Load {
-	g := e.gateway
+func (r *admittedRequest) buildLoad(now time.Time) *wire.Load {
+	g := r.gateway
 	view := g.view.Load()
-	shedding := g.computeShedLevels(now, view, &e.info, &e.leaders)
-	g.levels.RecordShedding(now, e.info.Flow, shedding.applied)
-	return e.addShedding(g.getLoad(now), view, shedding)
+	shedding := g.computeShedLevels(now, view, &r.info, &r.leaders)
+	g.levels.RecordShedding(now, r.info.Flow, shedding.applied)
+	return r.addShedding(g.getLoad(now), view, shedding)
 }
 
-func (e *execution) addShedding(load *wire.Load, view *view, shedding verdict) *wire.Load {
+func (r *admittedRequest) addShedding(load *wire.Load, view *view, shedding verdict) *wire.Load {
 	if load.ShedLevel, load.StorageShedLevel = shedding.advised.Level, shedding.storageLevel; shedding.advised.IsHotPartition {
-		load.ShedPartition = e.info.Partition
+		load.ShedPartition = r.info.Partition
 	}
-	if !e.info.InProgress && !e.info.IsStandalone {
-		load.ActionOrigin, load.AdmissionLevel = view.settings.origins.getReference(e.info.Tenant), e.level
+	if !r.info.InProgress && !r.info.IsStandalone {
+		load.ActionOrigin, load.AdmissionLevel = view.settings.origins.getReference(r.info.Tenant), r.level
 	}
 	return load
 }

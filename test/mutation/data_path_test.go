@@ -49,8 +49,8 @@ var dataPathMutations = []dataPathMutation{
 		"internal/kv/engine/engine.go", "error) error {\n\tif err := e.DrainBuffers();", "error) error {\n\tif err := error(nil);",
 	}}},
 	{"install_snapshot_without_drain", kvPackage, "TestBufferedWriteDoesNotOverwriteInstalledSnapshot", "stale row", []substitution{
-		{"internal/kv/receiver.go", "r.store.engine.DrainBuffers()", "error(nil)"},
-		{"internal/kv/receiver.go", "r.prepareReplacement(replaced)", "error(nil)"},
+		{"internal/kv/receiver_install.go", "r.store.engine.DrainBuffers()", "error(nil)"},
+		{"internal/kv/receiver_install.go", "r.prepareReplacement(replaced)", "error(nil)"},
 	}},
 	{"delete_expired_rows_without_drain", kvPackage, "TestExpiredRowIsDeletedOnlyAfterTheStateThatExpiresIt", "early deletion", []substitution{{
 		"internal/kv/expiry.go", "sh.buffer.Drain()", "error(nil)",

@@ -76,7 +76,7 @@ var directedMutations = []directedMutation{
 		evidencePath, "case data.ExpiresAtMs != 0 &&", "case false &&",
 	}}},
 	{"ignore_time_in_log", "./internal/testing/sim", "TestPairRevivesNoExpiredRow", []substitution{{
-		quorumReadPath, "max(timeMs, r.quorumReads.touches.timeMs.Load())", "timeMs",
+		quorumReadPath, "max(timeMs, p.quorumReads.touches.timeMs.Load())", "timeMs",
 	}}},
 	{"serve_before_leader_applies", "./internal/storage/replica", "TestFollowerServesNoEntryThatItsLeaderHasNotApplied", []substitution{{
 		quorumReadPath, "min(appliedIndex, leaderAppliedIndex)", "appliedIndex",

@@ -37,7 +37,7 @@ var recoveryMutations = []recoveryMutation{
 		"internal/storage/replica/recovery.go", "r.raiseTerm(request.Generation)", "",
 	}}},
 	{"keep_key_version", "TestSeededDisasters", "reused version", []substitution{{
-		generationPath, "max(r.GetState().LastVersion+keyVersionMargin, timeMs*uint64(time.Millisecond))", "r.GetState().LastVersion + 0*uint64(time.Millisecond)",
+		generationPath, "max(p.GetState().LastVersion+keyVersionMargin, timeMs*uint64(time.Millisecond))", "p.GetState().LastVersion + 0*uint64(time.Millisecond)",
 	}}},
 	{"write_before_generation", "TestSurvivingQuorumReusesNoTermOrVersion", "reused version", []substitution{{
 		"internal/storage/replica/ready.go", "r.enterGeneration()", "",

@@ -158,7 +158,7 @@ func (o *actionOptions) parseArguments(now time.Time, arguments [][]byte) string
 }
 
 // runAction handles KVGATE.ACTION [action_id [PRIORITY priority] [TIMEOUT milliseconds] [ORDERING mode]].
-func (s *session) runAction(arguments [][]byte) {
+func (s *clientState) runAction(arguments [][]byte) {
 	var scope actionScope
 	options := actionOptions{ordersByPartition: s.settings.ordersByPartition}
 	if len(arguments) > 1 {
@@ -180,7 +180,7 @@ func (s *session) runAction(arguments [][]byte) {
 }
 
 // enterScope requires that no call is pending.
-func (s *session) enterScope(scope actionScope, ordersByPartition bool) {
+func (s *sequencer) enterScope(scope actionScope, ordersByPartition bool) {
 	if scope.action != s.pipeline.shedder.scope.action {
 		s.switchSequence(scope.action)
 	}

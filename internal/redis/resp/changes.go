@@ -27,7 +27,7 @@ type ChangeReader interface {
 }
 
 // runChanges handles KVGATE.CHANGES key [cursor [wait_ms]], which reads the feed of the key's whole partition.
-func (s *session) runChanges(arguments [][]byte) {
+func (s *clientState) runChanges(arguments [][]byte) {
 	request, message := parseChangesCommand(arguments)
 	if message != "" {
 		s.reject(message)

@@ -96,7 +96,7 @@ func (p *pipeline) applyClientTimeout() *wire.Result {
 }
 
 // runClientTimeout handles KVGATE.CLIENTTIMEOUT milliseconds, where 0 is none.
-func (s *session) runClientTimeout(arguments [][]byte) {
+func (s *clientState) runClientTimeout(arguments [][]byte) {
 	timeoutMs, isInteger := rediscmd.ParseInteger(arguments[1])
 	if !isInteger || timeoutMs < 0 || timeoutMs > math.MaxInt32 {
 		s.reject(fmt.Sprintf("ERR timeout=%.64q, expected 0 to %d milliseconds", arguments[1], math.MaxInt32))
@@ -112,6 +112,6 @@ func (s *session) runClientTimeout(arguments [][]byte) {
 }
 
 // updateClientTimeout follows each change of the settings that findClientTimeout reads.
-func (s *session) updateClientTimeout() {
+func (s *clientState) updateClientTimeout() {
 	s.pipeline.clientTimeout = s.settings.findClientTimeout()
 }

@@ -60,7 +60,7 @@ func (s *session) finish(cause error) {
 }
 
 // abortConnection closes the connection from any goroutine, which ends the session's read.
-func (s *session) abortConnection() {
+func (s *sequencer) abortConnection() {
 	s.pipeline.resends.MarkAborted()
 	_ = s.connection.Close() // An error means that it is already closed.
 }

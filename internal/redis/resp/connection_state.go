@@ -97,7 +97,7 @@ func suppressesReplies(arguments [][]byte) bool {
 }
 
 // checkStates rejects the current command and returns false if one of dependencies was refused.
-func (s *session) checkStates(dependencies stateSet) bool {
+func (s *clientState) checkStates(dependencies stateSet) bool {
 	refused := s.refusedStates & dependencies
 	if refused != 0 {
 		s.reject(refusedStateMessages[refused&-refused])
@@ -106,7 +106,7 @@ func (s *session) checkStates(dependencies stateSet) bool {
 }
 
 // confirmState answers a command that has set state.
-func (s *session) confirmState(state stateSet) {
+func (s *clientState) confirmState(state stateSet) {
 	s.refusedStates &^= state
 	s.reply(okReply)
 }

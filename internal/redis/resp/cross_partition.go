@@ -78,7 +78,7 @@ const (
 // CrossPartitionModeNames is indexed by CrossPartitionMode.
 var CrossPartitionModeNames = []string{"atomic", "split", "split-transactions"}
 
-func (s *session) runCrossPartition(arguments [][]byte) {
+func (s *clientState) runCrossPartition(arguments [][]byte) {
 	mode := slices.IndexFunc(CrossPartitionModeNames, func(name string) bool { return bytes.EqualFold(arguments[1], []byte(name)) })
 	if mode < 0 {
 		s.replyError("ERR mode=%.64q is unknown, expected ATOMIC, SPLIT or SPLIT-TRANSACTIONS", arguments[1])
@@ -88,7 +88,7 @@ func (s *session) runCrossPartition(arguments [][]byte) {
 	s.confirmState(stateCrossPartition)
 }
 
-func (s *session) runAcrossPartitions(command *rediscmd.Command, arguments [][]byte) {
+func (s *clientState) runAcrossPartitions(command *rediscmd.Command, arguments [][]byte) {
 	switch {
 	case command.KeyStep != rediscmd.TwoKeys && (len(arguments)-1)%command.KeyStep != 0:
 		s.reply(rediscmd.AppendError(nil, rediscmd.DescribeWrongArity(command.Name)))
@@ -104,7 +104,7 @@ func (s *session) runAcrossPartitions(command *rediscmd.Command, arguments [][]b
 }
 
 // runSplit calls buildParts once there is memory for argumentCount arguments, and replies with the result of run.
-func (s *session) runSplit(argumentCount int, buildParts func() *splitCommand, run func(*splitCommand) []byte) {
+func (s *clientState) runSplit(argumentCount int, buildParts func() *splitCommand, run func(*splitCommand) []byte) {
 	s.flushPending()
 	if argumentCount > unchargedArgumentCount {
 		if refusal := s.pipeline.prepareToWait(); refusal != nil {
@@ -133,7 +133,7 @@ func (s *session) runSplit(argumentCount int, buildParts func() *splitCommand, r
 }
 
 // spreadRefusal makes the failure of one of a command's parts cover the partitions of all.
-func (s *session) spreadRefusal(parts []call) {
+func (s *clientState) spreadRefusal(parts []call) {
 	var cause *wire.Result
 	for index := range parts {
 		cause = cmp.Or(cause, s.pipeline.refusals.findCause(parts[index].partitionKey))
@@ -166,7 +166,7 @@ func splitByPartition(command *rediscmd.Command, arguments [][]byte, flags wire.
 }
 
 // collectParts runs every part once. It returns their results, or else the command's error reply.
-func (s *session) collectParts(split *splitCommand) (results []partResult, failure []byte) {
+func (s *clientState) collectParts(split *splitCommand) (results []partResult, failure []byte) {
 	if s.err != nil {
 		return nil, resp3.EncodeError("ERR the connection is closing: %v", s.err)
 	}
@@ -202,7 +202,7 @@ func (s *session) collectParts(split *splitCommand) (results []partResult, failu
 }
 
 // runParts runs the parts independently.
-func (s *session) runParts(split *splitCommand) []byte {
+func (s *clientState) runParts(split *splitCommand) []byte {
 	results, failure := s.collectParts(split)
 	if failure != nil {
 		return failure
@@ -228,7 +228,7 @@ func (c *splitCommand) mergeRepliesOrErrors(results []partResult) []byte {
 
 // readSnapshot repeats a read until its results provably held at one moment. That is so if no part
 // changed between two reads, or if at most one did from the read before to the read after.
-func (s *session) readSnapshot(split *splitCommand) []byte {
+func (s *clientState) readSnapshot(split *splitCommand) []byte {
 	var previous []partResult
 	deadline := time.Now().Add(s.server.options.Timeout)
 	// A client whose own timeout passes sends its whole pipeline again.

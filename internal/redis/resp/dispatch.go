@@ -15,7 +15,7 @@ import (
 // A sessionCommand is a command that the sidecar handles itself.
 type sessionCommand struct {
 	arity int
-	run   func(s *session, arguments [][]byte)
+	run   func(s *clientState, arguments [][]byte)
 	// allowsUnauthenticated and allowsTransaction say where else the command runs at once.
 	allowsUnauthenticated, allowsTransaction bool
 }
@@ -25,41 +25,41 @@ var sessionCommands map[string]sessionCommand
 // The table is filled here because COMMAND and KVGATE.ONCE refer to it.
 func init() {
 	sessionCommands = map[string]sessionCommand{
-		"hello":   {arity: -1, run: (*session).runHello, allowsUnauthenticated: true},
-		"auth":    {arity: -2, run: (*session).runAuth, allowsUnauthenticated: true},
-		"quit":    {arity: -1, run: (*session).runQuit, allowsUnauthenticated: true, allowsTransaction: true},
-		"reset":   {arity: 1, run: (*session).runReset, allowsUnauthenticated: true, allowsTransaction: true},
-		"select":  {arity: 2, run: (*session).runSelect},
-		"client":  {arity: -2, run: (*session).runClient},
-		"command": {arity: -1, run: (*session).runCommand},
-		"config":  {arity: -2, run: (*session).runConfig},
-		"info":    {arity: -1, run: (*session).runInfo},
-		"time":    {arity: 1, run: (*session).runTime},
-		"hscan":   {arity: -3, run: (*session).runHScan},
-		"scan":    {arity: -2, run: (*session).runScan},
-		"keys":    {arity: 2, run: (*session).runKeys},
+		"hello":   {arity: -1, run: (*clientState).runHello, allowsUnauthenticated: true},
+		"auth":    {arity: -2, run: (*clientState).runAuth, allowsUnauthenticated: true},
+		"quit":    {arity: -1, run: (*clientState).runQuit, allowsUnauthenticated: true, allowsTransaction: true},
+		"reset":   {arity: 1, run: (*clientState).runReset, allowsUnauthenticated: true, allowsTransaction: true},
+		"select":  {arity: 2, run: (*clientState).runSelect},
+		"client":  {arity: -2, run: (*clientState).runClient},
+		"command": {arity: -1, run: (*clientState).runCommand},
+		"config":  {arity: -2, run: (*clientState).runConfig},
+		"info":    {arity: -1, run: (*clientState).runInfo},
+		"time":    {arity: 1, run: (*clientState).runTime},
+		"hscan":   {arity: -3, run: (*clientState).runHScan},
+		"scan":    {arity: -2, run: (*clientState).runScan},
+		"keys":    {arity: 2, run: (*clientState).runKeys},
 
-		"multi":   {arity: 1, run: (*session).runMulti, allowsTransaction: true},
-		"exec":    {arity: 1, run: (*session).runExec, allowsTransaction: true},
-		"discard": {arity: 1, run: (*session).runDiscard, allowsTransaction: true},
-		"watch":   {arity: -2, run: (*session).runWatch},
-		"unwatch": {arity: 1, run: (*session).runUnwatch},
+		"multi":   {arity: 1, run: (*clientState).runMulti, allowsTransaction: true},
+		"exec":    {arity: 1, run: (*clientState).runExec, allowsTransaction: true},
+		"discard": {arity: 1, run: (*clientState).runDiscard, allowsTransaction: true},
+		"watch":   {arity: -2, run: (*clientState).runWatch},
+		"unwatch": {arity: 1, run: (*clientState).runUnwatch},
 
-		"eval":       {arity: -scriptrun.FirstKeyIndex, run: (*session).runEval, allowsTransaction: true},
-		"evalsha":    {arity: -scriptrun.FirstKeyIndex, run: (*session).runEval, allowsTransaction: true},
-		"eval_ro":    {arity: -scriptrun.FirstKeyIndex, run: (*session).runEval, allowsTransaction: true},
-		"evalsha_ro": {arity: -scriptrun.FirstKeyIndex, run: (*session).runEval, allowsTransaction: true},
-		"script":     {arity: -2, run: (*session).runScript},
+		"eval":       {arity: -scriptrun.FirstKeyIndex, run: (*clientState).runEval, allowsTransaction: true},
+		"evalsha":    {arity: -scriptrun.FirstKeyIndex, run: (*clientState).runEval, allowsTransaction: true},
+		"eval_ro":    {arity: -scriptrun.FirstKeyIndex, run: (*clientState).runEval, allowsTransaction: true},
+		"evalsha_ro": {arity: -scriptrun.FirstKeyIndex, run: (*clientState).runEval, allowsTransaction: true},
+		"script":     {arity: -2, run: (*clientState).runScript},
 
-		"kvgate.action":         {arity: -1, run: (*session).runAction},
-		"kvgate.once":           {arity: -3, run: (*session).runOnce, allowsTransaction: true},
-		"kvgate.lookup":         {arity: -2, run: (*session).runLookup},
-		"kvgate.resolve":        {arity: 3, run: (*session).runResolve},
-		"kvgate.purge":          {arity: 2, run: (*session).runPurge},
-		"kvgate.changes":        {arity: -2, run: (*session).runChanges},
-		"kvgate.crosspartition": {arity: 2, run: (*session).runCrossPartition},
-		"kvgate.clienttimeout":  {arity: 2, run: (*session).runClientTimeout},
-		"kvgate.ordering":       {arity: 2, run: (*session).runOrdering},
+		"kvgate.action":         {arity: -1, run: (*clientState).runAction},
+		"kvgate.once":           {arity: -3, run: (*clientState).runOnce, allowsTransaction: true},
+		"kvgate.lookup":         {arity: -2, run: (*clientState).runLookup},
+		"kvgate.resolve":        {arity: 3, run: (*clientState).runResolve},
+		"kvgate.purge":          {arity: 2, run: (*clientState).runPurge},
+		"kvgate.changes":        {arity: -2, run: (*clientState).runChanges},
+		"kvgate.crosspartition": {arity: 2, run: (*clientState).runCrossPartition},
+		"kvgate.clienttimeout":  {arity: 2, run: (*clientState).runClientTimeout},
+		"kvgate.ordering":       {arity: 2, run: (*clientState).runOrdering},
 	}
 }
 
@@ -79,7 +79,7 @@ var unsupportedReasons = map[string]string{
 }
 
 // dispatch answers one command or adds it to the pending calls.
-func (s *session) dispatch(arguments [][]byte) {
+func (s *clientState) dispatch(arguments [][]byte) {
 	if string(arguments[0]) == "hello" {
 		s.settings.resemblesGoRedis = true
 		s.updateClientTimeout()
@@ -126,7 +126,7 @@ func describeUnknownCommand(arguments [][]byte) string {
 }
 
 // reject answers a command that cannot run at all, which also dooms the open transaction.
-func (s *session) reject(message string) {
+func (s *clientState) reject(message string) {
 	if s.transaction != nil {
 		s.transaction.isDoomed = true
 	}
@@ -134,7 +134,7 @@ func (s *session) reject(message string) {
 }
 
 // rejectCommand is reject for any command. As in Redis, a rejected EXEC ends the transaction.
-func (s *session) rejectCommand(arguments [][]byte, message string) {
+func (s *clientState) rejectCommand(arguments [][]byte, message string) {
 	if isExec(arguments) {
 		s.endTransaction()
 		message = "EXECABORT Transaction discarded because of: " + strings.TrimPrefix(message, "ERR ")
@@ -146,13 +146,13 @@ func isExec(arguments [][]byte) bool {
 	return string(arguments[0]) == "exec" || string(arguments[0]) == "kvgate.once" && len(arguments) > 2 && rediscmd.IsKeyword(arguments[2], "exec")
 }
 
-func (s *session) markRequestedState(arguments [][]byte) {
+func (s *clientState) markRequestedState(arguments [][]byte) {
 	s.watched.isIncomplete = s.refusedStates&stateWatch != 0
 	s.refusedStates |= findRequestedState(arguments)
 }
 
 // discardCommand leaves the connection's state as a rejected command does. The caller answers it.
-func (s *session) discardCommand(arguments [][]byte) {
+func (s *clientState) discardCommand(arguments [][]byte) {
 	name := resp3.FoldName(arguments[0])
 	if s.markRequestedState(arguments); isExec(arguments) || string(name) == "discard" {
 		s.endTransaction()
@@ -162,7 +162,7 @@ func (s *session) discardCommand(arguments [][]byte) {
 }
 
 // rejectSkipped answers a skippedCommand.
-func (s *session) rejectSkipped(arguments [][]byte, cause error) {
+func (s *clientState) rejectSkipped(arguments [][]byte, cause error) {
 	if s.discardCommand(arguments); errors.Is(cause, errInputBudget) {
 		s.refuseCommand(inputBudgetRefusal)
 	} else {
@@ -171,14 +171,14 @@ func (s *session) rejectSkipped(arguments [][]byte, cause error) {
 }
 
 // refuseCommand is reject for a command that may succeed later. It also refuses the rest of the pipeline.
-func (s *session) refuseCommand(refusal *wire.Result) {
+func (s *clientState) refuseCommand(refusal *wire.Result) {
 	s.flushPending()
 	s.pipeline.refusals.refuseAll(refusal)
 	s.reject(describeRefusal(refusal))
 }
 
 // dispatchData handles a command of package rediscmd. requestID may be nil.
-func (s *session) dispatchData(command *rediscmd.Command, arguments [][]byte, requestID []byte) {
+func (s *clientState) dispatchData(command *rediscmd.Command, arguments [][]byte, requestID []byte) {
 	if message := command.Validate(arguments); message != "" {
 		s.reject(message)
 		return
@@ -210,7 +210,7 @@ func (s *session) dispatchData(command *rediscmd.Command, arguments [][]byte, re
 }
 
 // retainBytes returns a copy of data that is valid until the pending calls are flushed.
-func (s *session) retainBytes(data []byte) []byte {
+func (s *sequencer) retainBytes(data []byte) []byte {
 	s.arena = append(s.arena, data...)
 	return s.arena[len(s.arena)-len(data):]
 }
@@ -228,7 +228,7 @@ func findPartition(command *rediscmd.Command, arguments [][]byte) (partitionKey 
 }
 
 // runWithoutKeys runs commands that touch no row, in this process.
-func (s *session) runWithoutKeys(flags wire.RedisFlags, commands []byte) {
+func (s *clientState) runWithoutKeys(flags wire.RedisFlags, commands []byte) {
 	operation := &wire.Operation{Type: wire.OpRedisRead, Value: append(rediscmd.AppendProgramHeader(nil, flags), commands...)}
 	if outcome := s.machine.Run(operation, nil, 0); outcome.Failure != nil {
 		s.reply(encodeFailure(outcome.Failure))

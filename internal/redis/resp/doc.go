@@ -4,7 +4,8 @@
 // writes their replies. It passes the commands of a named action to a segment, which does that instead.
 // Package rediscmd defines the commands that touch data.
 //
-// A session does the I/O, and these types decide without any:
+// A session reads the commands, its clientState interprets them, and a sequencer executes the calls and writes the replies.
+// These types decide without I/O:
 //   - continuation: which inputs form one pipeline.
 //   - inputTiming: when an input arrived, and whether it has waited too long behind other callers.
 //   - resend.Tracker: whether a pipeline has run on a connection that its client gave up.

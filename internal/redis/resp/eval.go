@@ -24,12 +24,12 @@ type scriptJob struct {
 	replyIndex int
 }
 
-func (s *session) runEval(arguments [][]byte) {
+func (s *clientState) runEval(arguments [][]byte) {
 	s.dispatchScript(arguments, nil)
 }
 
 // dispatchScript handles a command of evalNames with a valid arity. requestID may be nil.
-func (s *session) dispatchScript(arguments [][]byte, requestID []byte) {
+func (s *clientState) dispatchScript(arguments [][]byte, requestID []byte) {
 	partitionKey, message := findScriptPartition(arguments)
 	var script *scriptrun.Script
 	if bytes.HasPrefix(arguments[0], []byte("evalsha")) {
@@ -72,7 +72,7 @@ func findScriptPartition(arguments [][]byte) (partitionKey []byte, message strin
 }
 
 // addJob orders request like a write, because only running it shows whether it is one.
-func (s *session) addJob(partitionKey, requestID []byte, request scriptrun.Request) {
+func (s *sequencer) addJob(partitionKey, requestID []byte, request scriptrun.Request) {
 	if partitionKey == nil {
 		requestID = nil
 	}

@@ -17,8 +17,8 @@ const (
 )
 
 // runHello handles HELLO [version [AUTH user password] [SETNAME name]].
-func (s *session) runHello(arguments [][]byte) {
-	updated := s.settings
+func (s *clientState) runHello(arguments [][]byte) {
+	updated, protocolVersion := s.settings, s.protocolVersion
 	if len(arguments) > 1 {
 		version, isInteger := rediscmd.ParseInteger(arguments[1])
 		if !isInteger {
@@ -29,7 +29,7 @@ func (s *session) runHello(arguments [][]byte) {
 			s.replyError("NOPROTO unsupported protocol version")
 			return
 		}
-		updated.protocolVersion = int(version)
+		protocolVersion = int(version)
 	}
 	if failure := s.applyHelloOptions(arguments[min(len(arguments), 2):], &updated); failure != nil {
 		s.reply(failure)
@@ -42,13 +42,13 @@ func (s *session) runHello(arguments [][]byte) {
 	}
 	// Earlier commands are answered in the earlier protocol.
 	s.flushPending()
-	s.settings = updated
-	s.reply(resp3.EncodeAggregate(rediscmd.TypeMap, "server", "redis", "version", redisVersion, "proto", updated.protocolVersion, "id", int(s.id),
+	s.settings, s.protocolVersion = updated, protocolVersion
+	s.reply(resp3.EncodeAggregate(rediscmd.TypeMap, "server", "redis", "version", redisVersion, "proto", protocolVersion, "id", int(s.id),
 		"mode", "standalone", "role", "master", "modules", resp3.EncodeAggregate(rediscmd.TypeArray)))
 }
 
 // applyHelloOptions returns nil or an error reply.
-func (s *session) applyHelloOptions(options [][]byte, updated *settings) (failure []byte) {
+func (s *clientState) applyHelloOptions(options [][]byte, updated *settings) (failure []byte) {
 	for len(options) > 0 && failure == nil {
 		switch {
 		case rediscmd.IsKeyword(options[0], "auth") && len(options) >= 3:
@@ -64,7 +64,7 @@ func (s *session) applyHelloOptions(options [][]byte, updated *settings) (failur
 
 // authenticate returns nil or an error reply. As in Redis, the default user of a server without a
 // password takes any.
-func (s *session) authenticate(user, password []byte) []byte {
+func (s *clientState) authenticate(user, password []byte) []byte {
 	check := s.server.options.CheckPassword
 	if isValid := check == nil || check(password); !isValid || string(user) != defaultUser {
 		s.server.stats.failedAuthenticationCount.Add(1)
@@ -76,7 +76,7 @@ func (s *session) authenticate(user, password []byte) []byte {
 	return nil
 }
 
-func (s *session) runAuth(arguments [][]byte) {
+func (s *clientState) runAuth(arguments [][]byte) {
 	switch {
 	case len(arguments) > 3:
 		s.replyError(rediscmd.MessageSyntax)
@@ -91,7 +91,7 @@ func (s *session) runAuth(arguments [][]byte) {
 	}
 }
 
-func (s *session) replyOKUnless(failure []byte) {
+func (s *sequencer) replyOKUnless(failure []byte) {
 	if failure == nil {
 		s.reply(okReply)
 	} else {
@@ -99,19 +99,19 @@ func (s *session) replyOKUnless(failure []byte) {
 	}
 }
 
-func (s *session) runQuit([][]byte) {
+func (s *clientState) runQuit([][]byte) {
 	s.reply(okReply)
 	s.fail(errQuit)
 }
 
-func (s *session) runReset([][]byte) {
+func (s *clientState) runReset([][]byte) {
 	s.flushPending()
 	s.resetSettings()
 	s.connectedAt = time.Now()
 	s.reply(rediscmd.AppendStatus(nil, "RESET"))
 }
 
-func (s *session) runSelect(arguments [][]byte) {
+func (s *clientState) runSelect(arguments [][]byte) {
 	switch index, isInteger := rediscmd.ParseInteger(arguments[1]); {
 	case !isInteger:
 		s.replyError(rediscmd.MessageNotInteger)
@@ -122,7 +122,7 @@ func (s *session) runSelect(arguments [][]byte) {
 	}
 }
 
-func (s *session) runClient(arguments [][]byte) {
+func (s *clientState) runClient(arguments [][]byte) {
 	matches := func(subcommand string, argumentCount int) bool {
 		return len(arguments) == argumentCount && rediscmd.IsKeyword(arguments[1], subcommand)
 	}
@@ -144,7 +144,7 @@ func (s *session) runClient(arguments [][]byte) {
 	case matches("info", 2):
 		s.reply(encodeVerbatim(fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d lib-name=%s lib-ver=%s\n",
 			s.id, s.connection.RemoteAddr(), s.connection.LocalAddr(), s.settings.name, defaultUser,
-			s.settings.protocolVersion, s.settings.libraryName, s.settings.libraryVersion)))
+			s.protocolVersion, s.settings.libraryName, s.settings.libraryVersion)))
 	case matches("tracking", 3) && rediscmd.IsKeyword(arguments[2], "off"):
 		s.confirmState(stateTracking)
 	case matches("reply", 3):
@@ -157,7 +157,7 @@ func (s *session) runClient(arguments [][]byte) {
 	}
 }
 
-func (s *session) replyUnknownSubcommand(arguments [][]byte) {
+func (s *sequencer) replyUnknownSubcommand(arguments [][]byte) {
 	s.replyError("ERR unknown subcommand or wrong number of arguments for '%.64s' of '%s'", arguments[1], arguments[0])
 }
 

@@ -89,7 +89,7 @@ func parseScanOptions(arguments [][]byte, extraKeyword string) (options scanOpti
 }
 
 // runHScan handles HSCAN key cursor [MATCH pattern] [COUNT count] [NOVALUES] with one scan page.
-func (s *session) runHScan(arguments [][]byte) {
+func (s *clientState) runHScan(arguments [][]byte) {
 	if !s.checkStates(keyCommandStates) {
 		return
 	}
@@ -125,7 +125,7 @@ func (s *session) runHScan(arguments [][]byte) {
 }
 
 // checkEmptyHashPage returns nil or an error reply. A scan does not see a list, so it cannot tell one from an absent key.
-func (s *session) checkEmptyHashPage(key []byte, page *wire.ResultDetail) []byte {
+func (s *clientState) checkEmptyHashPage(key []byte, page *wire.ResultDetail) []byte {
 	if len(page.GetItems()) > 0 || page.GetResumeAfter() != nil {
 		return nil
 	}
@@ -139,7 +139,7 @@ func (s *session) checkEmptyHashPage(key []byte, page *wire.ResultDetail) []byte
 	return nil
 }
 
-func (s *session) encodeScanPage(key []byte, prefixBytes int, page *wire.ResultDetail, options scanOptions) []byte {
+func (s *clientState) encodeScanPage(key []byte, prefixBytes int, page *wire.ResultDetail, options scanOptions) []byte {
 	var elements []any
 	for _, item := range page.GetItems() {
 		field := item.SortKey[prefixBytes:]

@@ -19,7 +19,7 @@ var configParameters = [][2]string{
 	{"maxmemory", "0"}, {"maxmemory-policy", "noeviction"}, {"save", ""}, {"timeout", "0"},
 }
 
-func (s *session) runConfig(arguments [][]byte) {
+func (s *clientState) runConfig(arguments [][]byte) {
 	if !rediscmd.IsKeyword(arguments[1], "get") || len(arguments) < 3 {
 		s.replyUnknownSubcommand(arguments)
 		return
@@ -35,12 +35,12 @@ func (s *session) runConfig(arguments [][]byte) {
 	s.reply(resp3.EncodeAggregate(rediscmd.TypeMap, pairs...))
 }
 
-func (s *session) runTime([][]byte) {
+func (s *clientState) runTime([][]byte) {
 	now := time.Now()
 	s.reply(resp3.EncodeAggregate(rediscmd.TypeArray, strconv.FormatInt(now.Unix(), 10), strconv.Itoa(now.Nanosecond()/1000)))
 }
 
-func (s *session) runInfo(arguments [][]byte) {
+func (s *clientState) runInfo(arguments [][]byte) {
 	isRequested := func(names ...string) bool {
 		return slices.ContainsFunc(names, func(name string) bool {
 			return slices.ContainsFunc(arguments[1:], func(argument []byte) bool { return rediscmd.IsKeyword(argument, name) })
@@ -74,7 +74,7 @@ func (s *Server) listInfoSections() [][]string {
 	}
 }
 
-func (s *session) runCommand(arguments [][]byte) {
+func (s *clientState) runCommand(arguments [][]byte) {
 	descriptions := describeCommands()
 	names := slices.Sorted(maps.Keys(descriptions))
 	var elements []any

@@ -22,7 +22,7 @@ func parseOrdering(mode []byte) (isByPartition bool, message string) {
 	return isByPartition, message
 }
 
-func (s *session) runOrdering(arguments [][]byte) {
+func (s *clientState) runOrdering(arguments [][]byte) {
 	isByPartition, message := parseOrdering(arguments[1])
 	if message != "" {
 		s.reject(message)

@@ -6,12 +6,12 @@ import (
 )
 
 // runPurge handles KVGATE.PURGE key, which erases the key's whole partition.
-func (s *session) runPurge(arguments [][]byte) {
+func (s *clientState) runPurge(arguments [][]byte) {
 	s.addPurge(arguments[1], nil)
 }
 
 // addPurge adds a pending call, which is ordered with the connection's other commands like any write. requestID may be nil.
-func (s *session) addPurge(key, requestID []byte) {
+func (s *clientState) addPurge(key, requestID []byte) {
 	if message := rediscmd.ValidateKey(key); message != "" {
 		s.reject(message)
 	} else if s.checkStates(keyCommandStates) {

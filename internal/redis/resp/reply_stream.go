@@ -12,8 +12,8 @@ type replyStream struct {
 	previous        *segment
 }
 
-func (s *session) getReplyStream() replyStream {
-	return replyStream{&s.writer, &s.output, s.settings.protocolVersion, s.latestSegment}
+func (s *sequencer) getReplyStream() replyStream {
+	return replyStream{&s.writer, &s.output, s.protocolVersion, s.latestSegment}
 }
 
 // appendReply takes RESP3.

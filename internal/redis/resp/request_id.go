@@ -12,7 +12,7 @@ import (
 
 // runOnce handles KVGATE.ONCE request_id command [argument ...]. The ID is part of the command and
 // not state of the connection, so it survives connection pools and a client's own resends.
-func (s *session) runOnce(arguments [][]byte) {
+func (s *clientState) runOnce(arguments [][]byte) {
 	requestID, wrapped := bytes.Clone(arguments[1]), arguments[2:]
 	name := resp3.FoldName(wrapped[0])
 	switch command := rediscmd.FindCommand(name); {
@@ -40,7 +40,7 @@ func (s *session) runOnce(arguments [][]byte) {
 }
 
 // runLookup handles KVGATE.LOOKUP request_id [key].
-func (s *session) runLookup(arguments [][]byte) {
+func (s *clientState) runLookup(arguments [][]byte) {
 	if len(arguments) > 3 {
 		s.reject(rediscmd.DescribeWrongArity("kvgate.lookup"))
 	} else {
@@ -49,11 +49,11 @@ func (s *session) runLookup(arguments [][]byte) {
 }
 
 // runResolve handles KVGATE.RESOLVE request_id key.
-func (s *session) runResolve(arguments [][]byte) {
+func (s *clientState) runResolve(arguments [][]byte) {
 	s.fetchOutcome(wire.OpResolve, arguments)
 }
 
-func (s *session) fetchOutcome(operationType wire.OperationType, arguments [][]byte) {
+func (s *clientState) fetchOutcome(operationType wire.OperationType, arguments [][]byte) {
 	if !s.checkStates(keyCommandStates) {
 		return
 	}

@@ -52,7 +52,7 @@ type keyScan struct {
 }
 
 // startKeyScan orders the scan after the connection's earlier writes. It replies with an error and returns nil if it cannot.
-func (s *session) startKeyScan(position []byte, options scanOptions) *keyScan {
+func (s *clientState) startKeyScan(position []byte, options scanOptions) *keyScan {
 	if !s.checkStates(keyCommandStates) {
 		return nil
 	}
@@ -130,7 +130,7 @@ func (t *cursorTable) decodeKeyCursor(text []byte) []byte {
 }
 
 // runScan handles SCAN cursor [MATCH pattern] [COUNT count] [TYPE type].
-func (s *session) runScan(arguments [][]byte) {
+func (s *clientState) runScan(arguments [][]byte) {
 	position := s.server.cursors.decodeKeyCursor(arguments[1])
 	if position == nil {
 		s.replyError("ERR invalid cursor: this sidecar has no cursor=%.32q; start again from 0", arguments[1])
@@ -167,7 +167,7 @@ func (s *session) runScan(arguments [][]byte) {
 }
 
 // runKeys handles KEYS pattern as one complete scan.
-func (s *session) runKeys(arguments [][]byte) {
+func (s *clientState) runKeys(arguments [][]byte) {
 	options, message := parseScanOptions([][]byte{[]byte("match"), arguments[1]}, "")
 	if message != "" {
 		s.reply(rediscmd.AppendError(nil, message))
@@ -176,7 +176,7 @@ func (s *session) runKeys(arguments [][]byte) {
 	}
 }
 
-func (s *session) collectKeys(scan *keyScan) []byte {
+func (s *clientState) collectKeys(scan *keyScan) []byte {
 	charge := s.newResponseCharge()
 	defer charge.Release()
 	for deadline, advancedAt := time.Now().Add(s.server.options.Timeout), time.Now(); scan.position != nil; {

@@ -9,7 +9,7 @@ import (
 )
 
 // runScript handles the subcommands of SCRIPT.
-func (s *session) runScript(arguments [][]byte) {
+func (s *clientState) runScript(arguments [][]byte) {
 	switch cache := s.server.scripts; {
 	case hasSubcommand(arguments, "load") && len(arguments) == 3:
 		if script, message := cache.LoadScript(arguments[2]); message != "" {

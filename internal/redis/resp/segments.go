@@ -64,7 +64,7 @@ type sequenceTable struct {
 }
 
 // switchSequence requires that no call is pending. action may be nil.
-func (s *session) switchSequence(action *namedAction) {
+func (s *sequencer) switchSequence(action *namedAction) {
 	table := &s.sequences
 	if table.byActionID == nil {
 		table.byActionID = map[uint64]*sequence{0: {unresolved: s.pipeline.unresolved, refusals: s.pipeline.refusals.set}}
@@ -87,7 +87,7 @@ func (s *session) switchSequence(action *namedAction) {
 
 // sweepSequences drops the idle sequences, if it is due. It returns a failure if they have too many
 // unresolved writes, of which none can be resolved.
-func (s *session) sweepSequences() (failure *wire.Result) {
+func (s *sequencer) sweepSequences() (failure *wire.Result) {
 	table, inputNumber := &s.sequences, s.continuation.latestInputNumber.Load()
 	memory := s.pipeline.unresolved.memory
 	if len(table.byActionID) < max(table.sweepCount, minSweepCount) && !memory.isExceeded() {
@@ -118,21 +118,21 @@ func (s *session) sweepSequences() (failure *wire.Result) {
 }
 
 // submitPending is flushPending, but need not wait for the calls of a named action.
-func (s *session) submitPending() {
+func (s *sequencer) submitPending() {
 	if len(s.pending) > 0 && (s.pipeline.shedder.scope.action == nil || !s.tryStartSegment()) {
 		s.flushPending()
 	}
 }
 
 // submitOutput is sendOutput, but need not wait for the replies of the segments. No call may be pending.
-func (s *session) submitOutput() {
+func (s *sequencer) submitOutput() {
 	if len(s.output) > 0 && (s.latestSegment.isDone() || !s.tryStartSegment()) {
 		s.sendOutput()
 	}
 }
 
 // tryStartSegment passes the workspace, with its output and pending calls, to a new segment if there is memory for one.
-func (s *session) tryStartSegment() bool {
+func (s *sequencer) tryStartSegment() bool {
 	sizeBytes := int64(segmentOverheadBytes + len(s.output) + s.pendingScripts.sourceBytes)
 	for index := range s.pending {
 		sizeBytes += int64(callOverheadBytes + len(s.pending[index].commands) + len(s.pending[index].reply))

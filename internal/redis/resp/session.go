@@ -4,11 +4,6 @@ import (
 	"errors"
 	"net"
 	"time"
-
-	"github.com/kiwave/kvgate/internal/connlimit"
-	"github.com/kiwave/kvgate/internal/quota"
-	"github.com/kiwave/kvgate/internal/redis/rediscmd"
-	"github.com/kiwave/kvgate/internal/redis/resp3"
 )
 
 const (
@@ -29,61 +24,21 @@ var (
 	errHTTPRequest = errors.New("the client speaks HTTP")
 )
 
-// A session is one connection. Only its own goroutine uses it.
+// A session is one connection. It reads the commands and passes them to its clientState. Only its own goroutine uses it.
 type session struct {
-	server     *Server
-	connection net.Conn
-	input      input
-	reader     reader
-	writer     writer
-	pipeline   pipeline
-	// requestAccount and responseAccount are the connection's shares of the server's pools.
-	requestAccount, responseAccount quota.Account
-	// machine runs the commands that have no key.
-	machine rediscmd.Machine
-
-	// workspace and its sessionBuffers are nil while the session waits for input.
-	workspace *workspace
-	*sessionBuffers
-	// latestSegment is nil until the connection has named an action.
-	latestSegment *segment
-	sequences     sequenceTable
-	continuation  continuation
-	timing        inputTiming
-	// emitReply is bound once, since a method value per batch would allocate.
-	emitReply func(*call) error
-	// err ends the session once the current command is handled.
-	err error
-
-	id              int64
-	connectedAt     time.Time
-	isAuthenticated bool
+	clientState
+	input  input
+	reader reader
+	timing inputTiming
 	// isProtected exempts the connection from eviction at the limit of connections.
 	isProtected bool
-	settings    settings
-	// refusedStates are those that the client has tried to set without success.
-	refusedStates stateSet
-	// transaction is nil outside MULTI.
-	transaction *transaction
-	watched     watchSet
-}
-
-// settings is what RESET returns to the default.
-type settings struct {
-	protocolVersion                   int
-	name, libraryName, libraryVersion string
-	// resemblesGoRedis is set by a HELLO in lower case, which go-redis 9 sends even if it does not name itself.
-	resemblesGoRedis bool
-	// declaredTimeout has the meaning of Options.ClientTimeout.
-	declaredTimeout    time.Duration
-	crossPartitionMode CrossPartitionMode
-	// ordersByPartition is pipeline.ordersByPartition for an action that does not set it, and outside actions.
-	ordersByPartition bool
 }
 
 func newSession(server *Server, connection net.Conn) *session {
 	options := &server.options
-	s := &session{server: server, connection: connection, id: server.stats.connectionCount.Add(1), connectedAt: time.Now()}
+	s := &session{}
+	s.server, s.connection, s.id, s.connectedAt = server, connection, server.stats.connectionCount.Add(1), time.Now()
+	s.setInputLimits = s.updateInputLimits
 	s.input.server, s.input.connection, s.input.writer, s.input.charge = server, connection, &s.writer, s.newRequestCharge()
 	s.reader.source, s.reader.charge, s.writer.input = &s.input, s.newRequestCharge(), &s.input
 	s.writer.connection, s.writer.stallTimeout, s.writer.charge = connection, options.StallTimeout, s.newResponseCharge()
@@ -102,32 +57,11 @@ func newSession(server *Server, connection net.Conn) *session {
 	return s
 }
 
-func (s *session) newRequestCharge() quota.Charge {
-	return quota.Charge{Pool: s.server.options.RequestPool, Peer: &s.requestAccount}
-}
-
-func (s *session) newResponseCharge() quota.Charge {
-	return quota.Charge{Pool: s.server.options.ResponsePool, Peer: &s.responseAccount}
-}
-
-func (s *session) resetSettings() {
-	s.settings = settings{protocolVersion: 2, crossPartitionMode: s.server.options.CrossPartitionMode}
-	s.settings.declaredTimeout = s.server.options.ClientTimeout
-	s.updateClientTimeout()
-	s.setAuthenticated(s.server.options.CheckPassword == nil)
-	s.endTransaction()
-	s.watched.clearWatches()
-	s.refusedStates, s.settings.ordersByPartition = 0, s.server.options.OrdersByPartition
-	s.enterScope(actionScope{}, s.settings.ordersByPartition)
-}
-
-func (s *session) setAuthenticated(isAuthenticated bool) {
-	s.isAuthenticated, s.reader.limits = isAuthenticated, unauthenticatedLimits
-	s.input.allowsReadAhead.Store(isAuthenticated)
-	if isAuthenticated {
+func (s *session) updateInputLimits() {
+	s.reader.limits = unauthenticatedLimits
+	s.input.allowsReadAhead.Store(s.isAuthenticated)
+	if s.isAuthenticated {
 		s.reader.limits = authenticatedLimits
-		s.writer.hasAuthenticated.Store(true)
-		connlimit.MarkAuthenticated(s.connection)
 	}
 }
 
@@ -193,53 +127,4 @@ func (s *session) handleInput() error {
 		}
 	}
 	return nil
-}
-
-// reply answers the current command with RESP3 bytes that do not change afterwards.
-func (s *session) reply(encoded []byte) {
-	if len(s.pending) == 0 {
-		s.fail(s.appendOutput(encoded))
-		return
-	}
-	s.pending = append(s.pending, call{reply: encoded})
-	if len(encoded) > maxPendingReplyBytes {
-		s.flushPending()
-	}
-}
-
-func (s *session) replyError(format string, arguments ...any) {
-	s.reply(resp3.EncodeError(format, arguments...))
-}
-
-func (s *session) fail(err error) {
-	if s.err == nil {
-		s.err = err
-	}
-}
-
-// flushPending executes the pending calls, after every segment, and appends their replies to the output.
-func (s *session) flushPending() {
-	if err := s.latestSegment.waitUntilDone(); err != nil {
-		s.fail(err)
-	} else if len(s.pending) > 0 {
-		s.fail(s.pipeline.execute(s.pending, !s.pipeline.ordersByPartition, s.emitReply))
-	}
-	s.resetPending()
-}
-
-func (s *session) appendOutput(reply []byte) error {
-	return s.getReplyStream().appendReply(reply)
-}
-
-func (s *session) sendOutput() {
-	if len(s.output) > 0 {
-		s.fail(s.getReplyStream().flush())
-	}
-}
-
-// trySendOutput is pipeline.sendReplies.
-func (s *session) trySendOutput() bool {
-	isSent, err := s.getReplyStream().tryFlush()
-	s.fail(err)
-	return isSent
 }

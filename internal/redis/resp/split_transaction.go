@@ -104,7 +104,7 @@ func (t *splitTransaction) mergeReplies(results []partResult) []byte {
 	return merged
 }
 
-func (s *session) runSplitTransaction(ended *transaction) {
+func (s *clientState) runSplitTransaction(ended *transaction) {
 	var split *splitTransaction
 	buildParts := func() *splitCommand {
 		split = splitTransactionByPartition(ended)

@@ -28,7 +28,7 @@ type transaction struct {
 	isDoomed bool
 }
 
-func (s *session) runMulti([][]byte) {
+func (s *clientState) runMulti([][]byte) {
 	if s.transaction != nil {
 		s.reject("ERR Command 'multi' not allowed inside a transaction")
 		return
@@ -37,7 +37,7 @@ func (s *session) runMulti([][]byte) {
 	s.confirmState(stateMulti)
 }
 
-func (s *session) queueCommand(flags wire.RedisFlags, arguments [][]byte, partitionKey []byte, isSinglePartition bool) {
+func (s *clientState) queueCommand(flags wire.RedisFlags, arguments [][]byte, partitionKey []byte, isSinglePartition bool) {
 	open := s.transaction
 	if open.partitionKey == nil {
 		open.partitionKey = bytes.Clone(partitionKey)
@@ -94,11 +94,11 @@ func (t *transaction) addScript(script *scriptrun.Script) {
 	t.scripts = append(t.scripts, script)
 }
 
-func (s *session) runExec([][]byte) {
+func (s *clientState) runExec([][]byte) {
 	s.executeTransaction(nil)
 }
 
-func (s *session) executeTransaction(requestID []byte) {
+func (s *clientState) executeTransaction(requestID []byte) {
 	refused, watches := s.refusedStates, s.watched.conditions
 	switch ended := s.endTransaction(); {
 	case refused&stateWatch != 0 && ended != nil:
@@ -130,7 +130,7 @@ func (s *session) executeTransaction(requestID []byte) {
 	}
 }
 
-func (s *session) runDiscard([][]byte) {
+func (s *clientState) runDiscard([][]byte) {
 	if isMultiRefused := s.refusedStates&stateMulti != 0; s.endTransaction() == nil && !isMultiRefused {
 		s.replyError("ERR DISCARD without MULTI")
 	} else {
@@ -139,7 +139,7 @@ func (s *session) runDiscard([][]byte) {
 }
 
 // endTransaction returns the transaction that was open, or nil. As in Redis, a WATCH ends only with a transaction.
-func (s *session) endTransaction() *transaction {
+func (s *clientState) endTransaction() *transaction {
 	ended := s.transaction
 	if ended != nil || s.refusedStates&stateMulti != 0 {
 		s.refusedStates &^= stateMulti | stateWatch

@@ -29,7 +29,7 @@ func (w *watchSet) clearWatches() {
 	*w = watchSet{}
 }
 
-func (s *session) runWatch(arguments [][]byte) {
+func (s *clientState) runWatch(arguments [][]byte) {
 	partitionKey, message := findCommonPartition(s.watched.partitionKey, arguments[1:])
 	if message != "" {
 		s.reject(message)
@@ -69,7 +69,7 @@ func (s *session) runWatch(arguments [][]byte) {
 }
 
 // fetchStamps stores the reply of each call in conditions. It returns nil or an error reply.
-func (s *session) fetchStamps(calls []call, conditions []rediscmd.Condition) (failure []byte) {
+func (s *clientState) fetchStamps(calls []call, conditions []rediscmd.Condition) (failure []byte) {
 	s.flushPending()
 	s.fail(s.pipeline.execute(calls, true, func(finished *call) error {
 		if conditions[0].Reply = bytes.Clone(finished.reply); finished.reply[0] == rediscmd.TypeError {
@@ -84,7 +84,7 @@ func (s *session) fetchStamps(calls []call, conditions []rediscmd.Condition) (fa
 	return failure
 }
 
-func (s *session) runUnwatch([][]byte) {
+func (s *clientState) runUnwatch([][]byte) {
 	s.watched.clearWatches()
 	s.confirmState(stateWatch)
 }

@@ -41,13 +41,13 @@ func (b *sessionBuffers) resetPending() {
 	}
 }
 
-func (s *session) acquireWorkspace() {
+func (s *sequencer) acquireWorkspace() {
 	s.workspace = workspacePool.Get().(*workspace)
 	s.sessionBuffers, s.pipeline.roundBuffers = &s.workspace.sessionBuffers, &s.workspace.roundBuffers
 }
 
 // releaseWorkspace requires that no call is pending and all output is sent.
-func (s *session) releaseWorkspace() {
+func (s *sequencer) releaseWorkspace() {
 	workspacePool.Put(s.workspace)
 	s.workspace, s.sessionBuffers, s.pipeline.roundBuffers = nil, nil, nil
 }

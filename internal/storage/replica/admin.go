@@ -77,7 +77,7 @@ func (r *Replica) changeReplicas(step *wire.ChangeReplicas) (*wire.AdminResponse
 		return wire.NewAdminFailure(wire.CodeConditionFailed, "shard_id=%d would have no replicating quorum", r.ShardID), nil
 	}
 	// A needless demotion would let the loss of one more disk end the quorum.
-	if demoted := r.GetDescriptor().FindReplica(step.DemoteReplicaId); step.OnlyIfUnreachable && demoted != nil && r.isReplicaLive(demoted) {
+	if demoted := r.GetDescriptor().FindReplica(step.DemoteReplicaId); step.OnlyIfUnreachable && demoted != nil && r.members.isReplicaLive(demoted) {
 		return wire.NewAdminFailure(wire.CodeConditionFailed, "shard_id=%d: replica_id=%d is reachable again", r.ShardID, demoted.Id), nil
 	}
 	if step.DemoteReplicaId != 0 && step.PromoteReplicaId == 0 && !r.probeExhaustedVoters(step.DemoteReplicaId) {
@@ -110,7 +110,7 @@ func (r *Replica) isReplicating(replicaID uint64) bool {
 	}
 	progress := r.getProgress(replicaID)
 	return progress.State == tracker.StateReplicate && progress.Match+maxReplicatingLag >= r.status.GetCommit() &&
-		r.getPeer(replicaID).IsLive()
+		r.members.getPeer(replicaID).IsLive()
 }
 
 // transferLeadership returns false if targetID could not take over promptly. Writes wait during a

@@ -48,7 +48,7 @@ func (r *Replica) getFollowerEntries(low, high uint64) []*raftpb.Entry {
 func (r *Replica) findFollowerAt(index uint64) *peer.Peer {
 	for _, member := range r.GetDescriptor().GetReplicas() {
 		if member.Id != r.ID && r.getProgress(member.Id).Next == index {
-			return r.getPeer(member.Id)
+			return r.members.getPeer(member.Id)
 		}
 	}
 	return nil

@@ -23,7 +23,7 @@ func (r *Replica) enqueueCommitNotices() bool {
 	commitIndex, appliedIndex := r.status.GetCommit(), r.quorumReads.leaderAppliedIndex.Load()
 	isEnqueued := true
 	r.rawNode.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if remote := r.getPeer(replicaID); isEnqueued && remote != nil && remote.IsLive() {
+		if remote := r.members.getPeer(replicaID); isEnqueued && remote != nil && remote.IsLive() {
 			isEnqueued = remote.EnqueueCommitNotice(&wire.CommitNotice{
 				ShardId: r.ShardID, FromReplicaId: r.ID, ToReplicaId: replicaID,
 				Term: r.status.GetTerm(), CommitIndex: min(commitIndex, progress.Match), LeaderAppliedIndex: appliedIndex,

@@ -58,7 +58,7 @@ func openFollower(t *testing.T, entryCount uint64) *Replica {
 	}
 	requireNoError(t, set.Bootstrap(&wire.ClusterState{EntryVersion: 1, Shards: []*wire.ShardDescriptor{descriptor}}))
 	follower := set.GetTable().ByShard[descriptor.ShardId]
-	clear(follower.nodeIDs)
+	clear(follower.members.nodeIDs)
 	var entries []*raftpb.Entry
 	for offset := range entryCount {
 		entry := newCommandEntry(bootstrapIndex+1+offset, &wire.Operation{Type: wire.OpPut, PartitionKey: []byte("key"), Value: make([]byte, 100)})

@@ -47,16 +47,16 @@ func (r *Replica) observeRoleChange() {
 		r.log.Retain(0)
 		if descriptor := r.GetDescriptor(); descriptor != nil {
 			hint = &wire.ShardLeader{
-				ShardId: r.ShardID, HashRange: descriptor.HashRange, Term: r.status.GetTerm(), NodeId: r.nodeIDs[r.status.Lead],
+				ShardId: r.ShardID, HashRange: descriptor.HashRange, Term: r.status.GetTerm(), NodeId: r.members.nodeIDs[r.status.Lead],
 			}
 		}
 	}
 	r.leaderHint.Store(hint)
 }
 
-func (r *Replica) describeCandidate() election.Candidate {
-	candidate := election.Candidate{ShardID: r.ShardID, ReplicaID: r.ID, ExtraDelay: r.getEvictionDelay()}
-	for _, member := range r.GetDescriptor().GetReplicas() {
+func (m *memberView) describeCandidate() election.Candidate {
+	candidate := election.Candidate{ShardID: m.own.ShardID, ReplicaID: m.own.ID, ExtraDelay: m.getEvictionDelay()}
+	for _, member := range m.own.GetDescriptor().GetReplicas() {
 		if member.IsVoter() {
 			candidate.VoterIDs = append(candidate.VoterIDs, member.Id)
 		}
@@ -64,7 +64,9 @@ func (r *Replica) describeCandidate() election.Candidate {
 	return candidate
 }
 
-func (r *Replica) postponeCampaign() { r.following.campaigns.Postpone(r.now, r.describeCandidate()) }
+func (r *Replica) postponeCampaign() {
+	r.following.campaigns.Postpone(r.now, r.members.describeCandidate())
+}
 
 func (r *Replica) scheduleFirstCampaign() {
 	if r.GetDescriptor().Replicas[0].Id == r.ID {
@@ -76,9 +78,9 @@ func (r *Replica) scheduleFirstCampaign() {
 
 func (r *Replica) tickFollower() error {
 	r.scheduleTick(election.IdleTickInterval)
-	r.keepHeartbeatsRunning()
+	r.members.keepHeartbeatsRunning()
 	// A stalled disk postpones the campaigns as a lost quorum does, so that their backoff ends with it.
-	hasLiveQuorum := r.GetDescriptor().HasQuorum(r.isReplicaLive) && !r.host.GetHealth().IsStalled
+	hasLiveQuorum := r.GetDescriptor().HasQuorum(r.members.isReplicaLive) && !r.host.GetHealth().IsStalled
 	if r.status.Lead != raft.None {
 		if r.isLeaderLive() {
 			r.following.campaigns.SetLiveQuorum(hasLiveQuorum)
@@ -93,7 +95,7 @@ func (r *Replica) tickFollower() error {
 	if err := r.queryCommitIndex(); err != nil {
 		return err
 	}
-	r.following.campaigns.ObserveVoters(r.now, hasLiveQuorum, r.sumVoterEpochs(), r.describeCandidate())
+	r.following.campaigns.ObserveVoters(r.now, hasLiveQuorum, r.members.sumVoterEpochs(), r.members.describeCandidate())
 	if r.refreshUnreachedFloor() || !hasLiveQuorum {
 		return nil
 	}
@@ -116,32 +118,12 @@ func (r *Replica) mayAwaitVotes() bool {
 		if member.NodeId != r.config.NodeID {
 			status = &r.config.Peers.Get(member.NodeId).GetState().Health
 		}
-		return r.isReplicaLive(member) && r.now-r.following.termStartedAt >= health.ComputeVoteTimeout(*status)
+		return r.members.isReplicaLive(member) && r.now-r.following.termStartedAt >= health.ComputeVoteTimeout(*status)
 	})
 }
 
-// sumVoterEpochs increases whenever another voter's node restarts or becomes live.
-func (r *Replica) sumVoterEpochs() (sum uint64) {
-	for _, member := range r.GetDescriptor().GetReplicas() {
-		if member.IsVoter() && member.NodeId != r.config.NodeID && r.isReplicaLive(member) {
-			sum += r.config.Peers.Get(member.NodeId).GetState().Epoch
-		}
-	}
-	return sum
-}
-
-// keepHeartbeatsRunning marks every member's node as in use, also those of learners, which no quorum
-// check visits.
-func (r *Replica) keepHeartbeatsRunning() {
-	for _, member := range r.GetDescriptor().GetReplicas() {
-		if member.NodeId != r.config.NodeID {
-			r.config.Peers.Get(member.NodeId)
-		}
-	}
-}
-
 func (r *Replica) isLeaderLive() bool {
-	state := r.getPeer(r.status.Lead).GetState()
+	state := r.members.getPeer(r.status.Lead).GetState()
 	return state.IsLive && r.following.leader.IsCurrent(r.now, state.Incarnation)
 }
 
@@ -150,7 +132,7 @@ func (r *Replica) forgetLeader() error {
 	lostLeaderID := r.status.Lead
 	_ = r.rawNode.ForgetLeader() // It cannot fail.
 	r.publishStatus()
-	r.following.campaigns.ObserveLostLeader(r.now, lostLeaderID, r.describeCandidate())
+	r.following.campaigns.ObserveLostLeader(r.now, lostLeaderID, r.members.describeCandidate())
 	return r.receiveDeferredPreVote()
 }
 
@@ -163,7 +145,7 @@ func (r *Replica) receiveDeferredPreVote() error {
 }
 
 func (r *Replica) campaign() {
-	r.following.campaigns.RecordCampaign(r.now, r.describeCandidate())
+	r.following.campaigns.RecordCampaign(r.now, r.members.describeCandidate())
 	if r.mayCampaign() {
 		_ = r.rawNode.Campaign() // It cannot fail.
 	}

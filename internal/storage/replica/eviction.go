@@ -8,7 +8,6 @@ import (
 	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/storage/lifecycle"
 	"github.com/kiwave/kvgate/internal/storage/peer"
-	"github.com/kiwave/kvgate/internal/wire"
 )
 
 // transferIfUnfit gives the shard to another voter if package health prefers one.
@@ -19,10 +18,10 @@ func (r *Replica) transferIfUnfit(current *Leadership) {
 	}
 	// A new term may make this replica read from its disk, during which a quorum that needs it commits nothing.
 	if own.MayAwaitRead && !health.IsUnusable(own.Condition) && !own.HasWritePressure && own.Space < health.SpaceFull &&
-		!r.hasLiveQuorumWithout(r.ID) {
+		!r.members.hasLiveQuorumWithout(r.ID) {
 		return
 	}
-	worstOther := r.findWorstCondition(r.ID)
+	worstOther := r.members.findWorstCondition(r.ID)
 	if health.IsEvicted(own.Condition, worstOther) || own.Space >= health.SpaceCritical {
 		r.scheduleTick(activeTickInterval)
 	}
@@ -37,13 +36,13 @@ func (r *Replica) transferIfUnfit(current *Leadership) {
 // Raft is safe under any election, and no read relies on a lease. It requires a live leader.
 func (r *Replica) takeOverFromUnusableLeader() {
 	leaderID := r.status.Lead
-	condition := r.getPeer(leaderID).GetState().GetCondition()
-	if !health.IsUnusable(condition) || !health.IsEvicted(condition, r.findWorstCondition(leaderID)) ||
-		!r.mayCampaign() || !r.hasLiveQuorumWithout(leaderID) {
+	condition := r.members.getPeer(leaderID).GetState().GetCondition()
+	if !health.IsUnusable(condition) || !health.IsEvicted(condition, r.members.findWorstCondition(leaderID)) ||
+		!r.mayCampaign() || !r.members.hasLiveQuorumWithout(leaderID) {
 		r.following.campaigns.CancelTakeover()
 		return
 	}
-	takeoverAt := r.following.campaigns.ScheduleTakeover(r.now+health.TakeoverDelay, leaderID, r.describeCandidate())
+	takeoverAt := r.following.campaigns.ScheduleTakeover(r.now+health.TakeoverDelay, leaderID, r.members.describeCandidate())
 	// A replica that lacks a committed entry cannot win.
 	if r.now < takeoverAt || r.getLastIndex() < r.following.leader.CommitIndex {
 		r.scheduleTick(max(takeoverAt-r.now, lifecycle.TickInterval))
@@ -55,27 +54,23 @@ func (r *Replica) takeOverFromUnusableLeader() {
 }
 
 // findWorstCondition covers the live voters other than excludedID, this replica included.
-func (r *Replica) findWorstCondition(excludedID uint64) (worst health.Condition) {
-	for _, member := range r.GetDescriptor().GetReplicas() {
+func (m *memberView) findWorstCondition(excludedID uint64) (worst health.Condition) {
+	for _, member := range m.own.GetDescriptor().GetReplicas() {
 		switch {
 		case !member.IsVoter() || member.Id == excludedID:
-		case member.Id == r.ID:
-			worst = max(worst, r.host.GetHealth().Condition)
-		case r.isReplicaLive(member):
-			worst = max(worst, r.config.Peers.Get(member.NodeId).GetState().GetCondition())
+		case member.Id == m.own.ID:
+			worst = max(worst, m.host.GetHealth().Condition)
+		case m.isReplicaLive(member):
+			worst = max(worst, m.config.Peers.Get(member.NodeId).GetState().GetCondition())
 		}
 	}
 	return worst
 }
 
-func (r *Replica) hasLiveQuorumWithout(excludedID uint64) bool {
-	return r.GetDescriptor().HasQuorum(func(member *wire.Replica) bool { return member.Id != excludedID && r.isReplicaLive(member) })
-}
-
 // getEvictionDelay lets the other voters win the elections while gateways cannot use this node. It still
 // campaigns, because it may have the only complete log.
-func (r *Replica) getEvictionDelay() time.Duration {
-	if health.IsUnusable(r.host.GetHealth().Condition) {
+func (m *memberView) getEvictionDelay() time.Duration {
+	if health.IsUnusable(m.host.GetHealth().Condition) {
 		return bootstrapCampaignDelay
 	}
 	return 0

@@ -54,8 +54,8 @@ func (r *Replica) applyForcedReconfiguration(request *wire.ForceReconfiguration)
 	}
 	r.logger.Warn("operator forced a new configuration", "replaced_replicas", request.Replaced.Replicas, "replicas", r.GetDescriptor().Replicas)
 	r.reconcileLog()
-	clear(r.nodeIDs)
-	r.learnReplicas(r.GetDescriptor())
+	clear(r.members.nodeIDs)
+	r.members.learnReplicas(r.GetDescriptor())
 	r.following = followerState{}
 	r.leading = leaderState{}
 	r.committedFloor = nil

@@ -17,8 +17,8 @@ const keyVersionMargin = 1 << 30
 
 // computeMinLastVersion uses the time in nanoseconds, as a restore does, because an old disk may lack the jump of an
 // earlier generation. A shard takes fewer than one write per nanosecond.
-func (r *Replica) computeMinLastVersion(timeMs uint64) uint64 {
-	return max(r.GetState().LastVersion+keyVersionMargin, timeMs*uint64(time.Millisecond))
+func (p *publishedState) computeMinLastVersion(timeMs uint64) uint64 {
+	return max(p.GetState().LastVersion+keyVersionMargin, timeMs*uint64(time.Millisecond))
 }
 
 // checkGeneration returns nil if the node knows that the lost nodes are retired, and so ignores their messages.
@@ -70,20 +70,20 @@ func (r *Replica) enterGeneration() {
 	if current.Descriptor.IsJoint() {
 		return
 	}
-	next := r.planRetiredVoterDemotion(current.Descriptor)
+	next := r.members.planRetiredVoterDemotion(current.Descriptor)
 	next.NextReplicaId = wire.AdvanceToGeneration(next.NextReplicaId, wire.ReplicaIDMargin, current.Term/wire.ForcedTermMargin)
 	r.proposeDescriptor(next)
 }
 
 // planRetiredVoterDemotion returns a copy of current without a retired voter's vote, if the others can do without it.
 // The shard then needs no controller before a survivor can restart.
-func (r *Replica) planRetiredVoterDemotion(current *wire.ShardDescriptor) *wire.ShardDescriptor {
+func (m *memberView) planRetiredVoterDemotion(current *wire.ShardDescriptor) *wire.ShardDescriptor {
 	index := slices.IndexFunc(current.Replicas, func(member *wire.Replica) bool {
-		return member.IsVoter() && r.host.ClusterState().FindNode(member.NodeId).IsRetired()
+		return member.IsVoter() && m.host.ClusterState().FindNode(member.NodeId).IsRetired()
 	})
 	if index >= 0 {
 		step := &wire.ChangeReplicas{ConfigIndex: current.ConfigIndex, DemoteReplicaId: current.Replicas[index].Id}
-		if next, err := planDescriptor(current, step, r.ID); err == nil {
+		if next, err := planDescriptor(current, step, m.own.ID); err == nil {
 			return next
 		}
 	}

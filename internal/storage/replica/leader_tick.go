@@ -40,12 +40,12 @@ func (r *Replica) tickLeader() {
 		r.startRaft()
 		return
 	}
-	if targetID := r.status.LeadTransferee; targetID != raft.None && !r.getPeer(targetID).IsLive() {
+	if targetID := r.status.LeadTransferee; targetID != raft.None && !r.members.getPeer(targetID).IsLive() {
 		// Writes would wait for the transfer's timeout. A transfer to the leader itself cancels it.
 		r.rawNode.TransferLeader(r.ID)
 		r.publishStatus()
 	}
-	isActive := r.probeFollowers() || r.status.LeadTransferee != raft.None || !r.GetDescriptor().HasQuorum(r.isReplicaLive)
+	isActive := r.probeFollowers() || r.status.LeadTransferee != raft.None || !r.GetDescriptor().HasQuorum(r.members.isReplicaLive)
 	due, nextAt := r.leading.heartbeats.Advance(r.now, isActive)
 	if due == election.AnnounceHeartbeat || due == election.AnnounceCommit && !r.enqueueCommitNotices() {
 		r.leading.heartbeats.RecordHeartbeat()
@@ -73,7 +73,7 @@ func (r *Replica) probeFollowers() bool {
 		if replicaID == r.ID {
 			return
 		}
-		state := r.getPeer(replicaID).GetState()
+		state := r.members.getPeer(replicaID).GetState()
 		if !state.IsLive {
 			return
 		}

@@ -47,8 +47,8 @@ func (r *Replica) isSizeOwner() bool {
 }
 
 // getNamespaceSizes returns nil unless the replica has a measurement of its present hash range.
-func (r *Replica) getNamespaceSizes() *namespaceSizes {
-	if sizes := r.usage.namespaceSizes.Load(); sizes != nil && sizes.State.Shard.HashRange.EqualVT(r.GetDescriptor().GetHashRange()) {
+func (p *publishedState) getNamespaceSizes() *namespaceSizes {
+	if sizes := p.usage.namespaceSizes.Load(); sizes != nil && sizes.State.Shard.HashRange.EqualVT(p.GetDescriptor().GetHashRange()) {
 		return sizes
 	}
 	return nil

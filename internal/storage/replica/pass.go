@@ -171,12 +171,12 @@ func (r *Replica) receiveMessage(message peer.Message) error {
 	if r.isDestroyed() || message.Sender.GetState().Incarnation != message.Incarnation {
 		return nil
 	}
-	r.nodeIDs[message.FromReplicaId] = message.Sender.ID
+	r.members.nodeIDs[message.FromReplicaId] = message.Sender.ID
 	descriptor := r.GetDescriptor()
 	switch {
 	case message.ToReplicaId > r.ID:
 		// This replica has been replaced on this node. The sender replies with the proof.
-		r.sendFloorQuery(message.FromReplicaId, 0)
+		r.members.sendFloorQuery(message.FromReplicaId, 0)
 	case message.ToReplicaId < r.ID:
 	case message.RemovalProof != nil:
 		return r.destroyIfRemoved(message.RemovalProof)

@@ -273,6 +273,6 @@ func (r *Replica) abandonProposals() {
 }
 
 // BuildNotLeader returns a refusal that names the leader, if it is known. Any goroutine may call it.
-func (r *Replica) BuildNotLeader() *wire.Result {
-	return &wire.Result{Code: wire.CodeNotLeader, Detail: &wire.ResultDetail{Leader: r.leaderHint.Load()}}
+func (p *publishedState) BuildNotLeader() *wire.Result {
+	return &wire.Result{Code: wire.CodeNotLeader, Detail: &wire.ResultDetail{Leader: p.leaderHint.Load()}}
 }

@@ -105,7 +105,7 @@ func (r *Replica) admitVoteRequest(inbound peer.Message, message *raftpb.Message
 		r.following.deferredPreVote = &inbound
 	case isPreVote:
 		canSenderWin := !isLogBefore(candidate, r.getLogPosition(r.getLastIndex()))
-		if r.following.campaigns.ObservePreVote(r.now, canSenderWin, r.describeCandidate()) {
+		if r.following.campaigns.ObservePreVote(r.now, canSenderWin, r.members.describeCandidate()) {
 			r.enqueueTick()
 		}
 	}

@@ -55,30 +55,30 @@ func formsQuorumWithAnyVoter(descriptor *wire.ShardDescriptor, replicaID uint64)
 
 // GetReadTimeMs returns the time by which a read must treat a row as possibly expired, given that of the voters'
 // clocks. Another replica may have applied an entry that this one only has in its log.
-func (r *Replica) GetReadTimeMs(timeMs uint64) uint64 {
-	return max(timeMs, r.quorumReads.touches.timeMs.Load())
+func (p *publishedState) GetReadTimeMs(timeMs uint64) uint64 {
+	return max(timeMs, p.quorumReads.touches.timeMs.Load())
 }
 
 // SampleEvidence fills the fields of evidence that do not depend on a read, or leaves it empty. The touch
 // index is sampled last, so it covers every change of the configuration since the other fields.
-func (r *Replica) SampleEvidence(evidence *wire.ReadEvidence, touchHashes []uint64, clock peer.ClockReading) {
-	term, voters := r.term.Load(), r.quorumReads.voters.Load()
+func (p *publishedState) SampleEvidence(evidence *wire.ReadEvidence, touchHashes []uint64, clock peer.ClockReading) {
+	term, voters := p.term.Load(), p.quorumReads.voters.Load()
 	if term == 0 || voters == nil {
 		return
 	}
 	if timeMs := voters.GetTimeMs(clock); timeMs != 0 {
-		evidence.TimeMs = r.GetReadTimeMs(timeMs)
-		evidence.ReplicaId, evidence.ConfigIndex, evidence.Term = r.ID, voters.Descriptor.ConfigIndex, term
-		evidence.TouchIndex = r.quorumReads.touches.findTouchIndex(touchHashes)
+		evidence.TimeMs = p.GetReadTimeMs(timeMs)
+		evidence.ReplicaId, evidence.ConfigIndex, evidence.Term = p.ID, voters.Descriptor.ConfigIndex, term
+		evidence.TouchIndex = p.quorumReads.touches.findTouchIndex(touchHashes)
 	}
 }
 
 // GetReadVoters returns the voters whose clocks give the time of a quorum read, or nil unless the replica may serve one.
-func (r *Replica) GetReadVoters() *Leadership {
-	if r.GetState().GetIsCorrupt() {
+func (p *publishedState) GetReadVoters() *Leadership {
+	if p.GetState().GetIsCorrupt() {
 		return nil
 	}
-	return r.quorumReads.voters.Load()
+	return p.quorumReads.voters.Load()
 }
 
 // FindFollowerDataIndex returns the index that a follower may claim for data that it read at appliedIndex, or 0

@@ -133,7 +133,7 @@ func (r *Replica) appendToLog(hardState *raftpb.HardState, message *raftpb.Messa
 			defer r.step(response)
 		} else if response.GetTo() == r.ID {
 			local = append(local, durableResponse{r.rawNode, response})
-		} else if remote := r.getPeer(response.GetTo()); remote != nil {
+		} else if remote := r.members.getPeer(response.GetTo()); remote != nil {
 			deliveries = append(deliveries, delivery{remote, encodeRaftMessage(r.ShardID, response)})
 		}
 	}
@@ -161,7 +161,7 @@ func (r *Replica) sendRaftMessage(message *raftpb.Message) {
 	if isDeferred || peer.HasCommitNoticeContext(message.Context) {
 		return
 	}
-	remote, encoded := r.getPeer(message.GetTo()), encodeRaftMessage(r.ShardID, message)
+	remote, encoded := r.members.getPeer(message.GetTo()), encodeRaftMessage(r.ShardID, message)
 	encoded.Raft.LeaderAppliedIndex = appliedIndex
 	if r.isLargeProbe(message) {
 		encoded.Raft.Entries = nil

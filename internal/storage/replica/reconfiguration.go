@@ -257,7 +257,7 @@ func (r *Replica) applyConfigurationChange(entry *raftpb.Entry) error {
 			r.following.leader.Expire(r.now)
 		}
 		batch.SetDescriptor(next)
-		r.learnReplicas(next)
+		r.members.learnReplicas(next)
 		outcome = &wire.AdminResponse{}
 	}
 	if err := batch.Commit(); err != nil {

@@ -52,8 +52,8 @@ func (r *Replica) tickRecovery() error {
 		return nil
 	}
 	r.recovery.queriedAt = r.now
-	for replicaID := range r.nodeIDs {
-		r.sendFloorQuery(replicaID, r.recovery.nonce)
+	for replicaID := range r.members.nodeIDs {
+		r.members.sendFloorQuery(replicaID, r.recovery.nonce)
 	}
 	return nil
 }
@@ -61,20 +61,20 @@ func (r *Replica) tickRecovery() error {
 // learnPendingVoters omits learners. A query creates the replica that it names, and if the entry that
 // adds a learner never commits, no descriptor can ever prove that replica's removal. The addition of
 // every voter has committed.
-func (r *Replica) learnPendingVoters(pending []*wire.ShardDescriptor) {
+func (m *memberView) learnPendingVoters(pending []*wire.ShardDescriptor) {
 	for _, descriptor := range pending {
 		for _, member := range descriptor.Replicas {
 			if member.IsVoter() {
-				r.nodeIDs[member.Id] = member.NodeId
+				m.nodeIDs[member.Id] = member.NodeId
 			}
 		}
 	}
 }
 
-func (r *Replica) sendFloorQuery(replicaID, nonce uint64) {
-	if remote := r.getPeer(replicaID); remote != nil {
+func (m *memberView) sendFloorQuery(replicaID, nonce uint64) {
+	if remote := m.getPeer(replicaID); remote != nil {
 		remote.Enqueue(&wire.PeerMessage{
-			ShardId: r.ShardID, FromReplicaId: r.ID, ToReplicaId: replicaID, FloorQuery: &wire.FloorQuery{Nonce: nonce},
+			ShardId: m.own.ShardID, FromReplicaId: m.own.ID, ToReplicaId: replicaID, FloorQuery: &wire.FloorQuery{Nonce: nonce},
 		})
 	}
 }
@@ -131,10 +131,10 @@ func (r *Replica) receiveFloorAnswer(message peer.Message) error {
 		answer.CommittedFloor = nil
 	}
 	r.recovery.answers[message.FromReplicaId] = answer
-	knownCount := len(r.nodeIDs)
-	r.learnReplicas(answer.Committed)
-	r.learnPendingVoters(answer.Pending)
-	if len(r.nodeIDs) > knownCount {
+	knownCount := len(r.members.nodeIDs)
+	r.members.learnReplicas(answer.Committed)
+	r.members.learnPendingVoters(answer.Pending)
+	if len(r.members.nodeIDs) > knownCount {
 		r.scheduleTick(0)
 	}
 	return r.finishRecoveryIfCovered()
@@ -145,10 +145,10 @@ func (r *Replica) receiveFloorAnswer(message peer.Message) error {
 // voter, or may need a vote under a configuration that has been replaced.
 func (r *Replica) queryCommitIndex() error {
 	_, pending, err := r.listDescriptors()
-	r.learnPendingVoters(pending)
+	r.members.learnPendingVoters(pending)
 	if len(pending) > 0 {
-		for replicaID := range r.nodeIDs {
-			r.sendFloorQuery(replicaID, 0)
+		for replicaID := range r.members.nodeIDs {
+			r.members.sendFloorQuery(replicaID, 0)
 		}
 	}
 	return err
@@ -174,8 +174,8 @@ func (r *Replica) finishRecoveryIfCovered() error {
 	if err != nil {
 		return err
 	}
-	r.learnReplicas(own.Committed)
-	r.learnPendingVoters(own.Pending)
+	r.members.learnReplicas(own.Committed)
+	r.members.learnPendingVoters(own.Pending)
 	r.recovery.answers[r.ID] = own
 	evidence := floorEvidence{selfID: r.ID, answers: r.recovery.answers, isLost: func(member *wire.Replica) bool {
 		return slices.Contains(r.lostNodeIDs, member.NodeId)
@@ -231,8 +231,8 @@ func (r *Replica) isBelowFloor() bool {
 // listUnreachableNodeIDs returns the nodes of the other known replicas that are not live.
 func (r *Replica) listUnreachableNodeIDs() []uint64 {
 	var nodeIDs []uint64
-	for replicaID := range r.nodeIDs {
-		if remote := r.getPeer(replicaID); remote != nil && !remote.IsLive() && !slices.Contains(r.lostNodeIDs, remote.ID) {
+	for replicaID := range r.members.nodeIDs {
+		if remote := r.members.getPeer(replicaID); remote != nil && !remote.IsLive() && !slices.Contains(r.lostNodeIDs, remote.ID) {
 			nodeIDs = append(nodeIDs, remote.ID)
 		}
 	}
@@ -264,7 +264,7 @@ func (r *Replica) trustSurvivors(request *wire.TrustSurvivors) *wire.AdminRespon
 // whether it did. A floor can name uncommitted entries whose only copy a rollback has since removed.
 // Positions known to be committed stay in the floor, so a shard that lost those still waits.
 func (r *Replica) refreshUnreachedFloor() bool {
-	isUnreachableVoter := func(member *wire.Replica) bool { return member.IsVoter() && !r.isReplicaLive(member) }
+	isUnreachableVoter := func(member *wire.Replica) bool { return member.IsVoter() && !r.members.isReplicaLive(member) }
 	switch {
 	case !r.isBelowFloor() || slices.ContainsFunc(r.GetDescriptor().GetReplicas(), isUnreachableVoter):
 		r.following.floorRefreshAt = 0

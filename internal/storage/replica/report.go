@@ -35,7 +35,7 @@ func (r *Replica) listLaggingReplicaIDs() (replicaIDs []uint64) {
 		needsSnapshot := progress.State == tracker.StateSnapshot || progress.Next < firstIndex
 		// Operators stop a node once the status shows full replication, which this demotion is about to end.
 		isBeingDemoted := r.proposals.change != nil && r.proposals.change.lostVoterID == replicaID
-		remote := r.getPeer(replicaID)
+		remote := r.members.getPeer(replicaID)
 		isInCrashLoop := remote != nil && remote.GetState().Assessment.CrashLoopStartedAt != 0
 		if replicaID != r.ID && (needsSnapshot || isBeingDemoted || isInCrashLoop || progress.Match < samples.olderIndex) {
 			replicaIDs = append(replicaIDs, replicaID)
@@ -98,7 +98,7 @@ func (r *Replica) publishReport() {
 		}
 		return
 	}
-	report.LeaderNodeId = r.nodeIDs[r.status.Lead]
+	report.LeaderNodeId = r.members.nodeIDs[r.status.Lead]
 	report.CaughtUp = !r.isBelowFloor() && state.GetAppliedTerm() == report.Term &&
 		report.AppliedIndex+maxCaughtUpLag >= r.following.leader.CommitIndex
 	if current := r.leadership.Load(); current != nil {
@@ -109,21 +109,21 @@ func (r *Replica) publishReport() {
 			}
 		}
 	}
-	isLive := func(replicaID uint64) bool { return r.getPeer(replicaID).IsLive() }
+	isLive := func(replicaID uint64) bool { return r.members.getPeer(replicaID).IsLive() }
 	if !report.CaughtUp || slices.ContainsFunc(report.LaggingReplicaIds, isLive) {
 		r.scheduleTick(activeTickInterval)
 	}
 }
 
 // BuildReport returns a copy of the latest report, with the usage and the checksum.
-func (r *Replica) BuildReport() *wire.ReplicaReport {
-	report := r.report.Load().CloneVT()
-	report.Usage = r.usage.getUsage(report.Shard.GetHashRange())
-	if checksum := r.checksum.Load(); checksum != nil {
+func (p *publishedState) BuildReport() *wire.ReplicaReport {
+	report := p.report.Load().CloneVT()
+	report.Usage = p.usage.getUsage(report.Shard.GetHashRange())
+	if checksum := p.checksum.Load(); checksum != nil {
 		report.ChecksumIndex, report.Checksum = checksum.index, checksum.value
 	}
 	return report
 }
 
 // IsRecovering reports whether the replica waited for its floor at its latest report.
-func (r *Replica) IsRecovering() bool { return r.report.Load().GetRecovering() }
+func (p *publishedState) IsRecovering() bool { return p.report.Load().GetRecovering() }

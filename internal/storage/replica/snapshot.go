@@ -32,7 +32,7 @@ const ReplacementSnapshotInterval = 10 * time.Second
 // startSnapshot handles Raft's request to send a snapshot. The follower installs it outside Raft,
 // since committed state is valid in any term, and then acknowledges the leader's next probe.
 func (r *Replica) startSnapshot(message *raftpb.Message) {
-	followerID, remote, term := message.GetTo(), r.getPeer(message.GetTo()), r.status.GetTerm()
+	followerID, remote, term := message.GetTo(), r.members.getPeer(message.GetTo()), r.status.GetTerm()
 	r.log.Retain(message.Snapshot.GetMetadata().GetIndex())
 	// Raft continues from the index of its request, which a wait for a slot can leave before the log's start. It then asks
 	// again, although the log continues the installed snapshot. Finishing that request makes it probe the follower.
@@ -189,7 +189,7 @@ func (r *Replica) installSnapshot(state *wire.ShardState, receiver *kv.SnapshotR
 func (r *Replica) replaceShard(shard *kv.Shard) {
 	r.shard.Store(shard)
 	r.versions = versionSamples{}
-	r.learnReplicas(r.GetDescriptor())
+	r.members.learnReplicas(r.GetDescriptor())
 	r.reconcileLog()
 	r.set.update(func(*Table) {})
 	if r.rawNode != nil {

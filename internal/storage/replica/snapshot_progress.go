@@ -74,15 +74,15 @@ func (t *snapshotProgressTable) recordCatchUp(followerID uint64) {
 }
 
 // ListSnapshotProgress returns the followers that wait for a snapshot from this leader, in the order of their IDs.
-func (r *Replica) ListSnapshotProgress() (reports []*wire.SnapshotProgress) {
-	table, current := &r.snapshotProgress, r.leadership.Load()
+func (p *publishedState) ListSnapshotProgress() (reports []*wire.SnapshotProgress) {
+	table, current := &p.snapshotProgress, p.leadership.Load()
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if len(table.byFollower) == 0 || current == nil || current.Term != table.term {
 		return nil
 	}
 	for _, followerID := range slices.Sorted(maps.Keys(table.byFollower)) {
-		if r.GetDescriptor().FindReplica(followerID) == nil {
+		if p.GetDescriptor().FindReplica(followerID) == nil {
 			delete(table.byFollower, followerID)
 		} else if follower := table.byFollower[followerID]; follower.progress != nil {
 			report := follower.progress.BuildReport(followerID)

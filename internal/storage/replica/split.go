@@ -57,7 +57,7 @@ func (r *Replica) splitShard(request *wire.SplitShard) (*wire.AdminResponse, <-c
 // followsLog reports whether a follower will reach a new entry through the log, however slowly. It then applies a split
 // by itself, while a snapshot from after the split would leave the child a replica to copy.
 func (r *Replica) followsLog(followerID uint64) bool {
-	progress, state := r.getProgress(followerID), r.getPeer(followerID).GetState()
+	progress, state := r.getProgress(followerID), r.members.getPeer(followerID).GetState()
 	firstIndex, _ := r.log.FirstIndex() // It cannot fail.
 	return state.IsLive && state.Health.Space < health.SpaceCritical && progress.State != tracker.StateSnapshot &&
 		progress.Match > 0 && progress.Match+1 >= firstIndex
@@ -66,11 +66,11 @@ func (r *Replica) followsLog(followerID uint64) bool {
 // GetLastReadableHash must precede the check that the leadership still holds. Followers can apply a
 // split, and commit writes in the child, before the parent's leader has applied it, and they still confirm
 // the parent's term. So the leader gives up the child's hashes when it proposes the split.
-func (r *Replica) GetLastReadableHash() uint64 {
-	if splitHash := r.proposedSplitHash.Load(); splitHash != 0 {
+func (p *publishedState) GetLastReadableHash() uint64 {
+	if splitHash := p.proposedSplitHash.Load(); splitHash != 0 {
 		return splitHash - 1
 	}
-	return r.GetDescriptor().HashRange.Last
+	return p.GetDescriptor().HashRange.Last
 }
 
 // startChild passes a shard that a committed batch has split off to its replica.

@@ -44,8 +44,8 @@ func (s *versionSamples) listSamples() (samples []*wire.VersionSample) {
 
 // IsCorruptLeader reports whether the replica leads although its data is known to be wrong. The metadata shard is exempt,
 // because the controller that moves the leadership needs it.
-func (r *Replica) IsCorruptLeader() bool {
-	return r.GetState().GetIsCorrupt() && r.GetLeadership() != nil && r.ShardID != wire.MetadataShardID
+func (p *publishedState) IsCorruptLeader() bool {
+	return p.GetState().GetIsCorrupt() && p.GetLeadership() != nil && p.ShardID != wire.MetadataShardID
 }
 
 // markCorrupt ends the replica's service to clients, and makes the store save its rows before it deletes them. It
