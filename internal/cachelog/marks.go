@@ -72,7 +72,7 @@ func (m *mark) hasFailed() bool {
 func NewMarks() *Marks {
 	return &Marks{
 		marks: map[Key]*mark{}, rowCounts: map[Key]int{}, heldUntil: map[Key]time.Time{}, keyCounts: map[Key]int{},
-		pacer: pacer{readCounts: map[Key]int{}, pausedUntil: map[Key]time.Time{}},
+		pacer: pacer{readCounts: map[Key]int{}, pausedUntil: map[Key]time.Time{}, pauses: map[Key]*Pause{}},
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 const (
 	freeReadCount = 48
 	pausePerRead  = time.Millisecond
-	// MaxPause bounds that time.
-	MaxPause = 250 * time.Millisecond
+	// maxPause bounds that time.
+	maxPause = 250 * time.Millisecond
 )
 
 // pacer is the state of that rule. Its keys are rows and partitions.
@@ -20,10 +20,12 @@ type pacer struct {
 	// readCounts has the reads that the present marks have turned away.
 	readCounts  map[Key]int
 	pausedUntil map[Key]time.Time
+	// pauses has the keys for which writes wait.
+	pauses map[Key]*Pause
 }
 
 func (p *pacer) computePause(key Key) time.Duration {
-	return min(time.Duration(p.readCounts[key]-freeReadCount)*pausePerRead, MaxPause)
+	return min(time.Duration(p.readCounts[key]-freeReadCount)*pausePerRead, maxPause)
 }
 
 // startPause follows the removal of the last mark on key.
@@ -35,25 +37,71 @@ func (p *pacer) startPause(now time.Time, key Key) {
 	delete(p.readCounts, key)
 }
 
-// GetPause returns how long a write to keys should wait before it calls GetPause again, or 0 if it should call Acquire now.
-// No result depends on the wait.
-func (m *Marks) GetPause(now time.Time, keys []Key) (pause time.Duration) {
+func (p *pacer) getRemaining(now time.Time, key Key) time.Duration {
+	remaining := p.computePause(key)
+	if until, isPaused := p.pausedUntil[key]; isPaused {
+		remaining = max(remaining, until.Sub(now))
+	}
+	return remaining
+}
+
+// Pause is the wait of the writes to one key. It ends for all of them at once, so that they share a mark: writes that each
+// started at their own time limit would keep the key marked. It is safe for concurrent use.
+type Pause struct {
+	marks *Marks
+	key   Key
+	done  chan struct{}
+}
+
+// JoinPause returns the longest pause of keys, or nil if their write should call Acquire now. No result depends on the wait.
+func (m *Marks) JoinPause(now time.Time, keys []Key) *Pause {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.expireHoldsLocked(now)
-	if _, isHeld := m.heldUntil[ShardKey]; isHeld || len(m.pacer.pausedUntil)+len(m.pacer.readCounts) == 0 {
-		return 0
+	if len(m.pacer.pausedUntil)+len(m.pacer.readCounts) == 0 {
+		return nil
 	}
+	var longest time.Duration
+	var longestKey Key
 	for _, key := range keys {
-		if _, isHeld := m.heldUntil[key.GetPartition()]; isHeld {
-			continue
-		}
 		for _, covering := range [...]Key{key.GetPartition(), key} {
-			pause = max(pause, m.pacer.computePause(covering))
-			if until, isPaused := m.pacer.pausedUntil[covering]; isPaused {
-				pause = max(pause, until.Sub(now))
+			if remaining := m.pacer.getRemaining(now, covering); remaining > longest && !m.isHeldLocked(key) {
+				longest, longestKey = remaining, covering
 			}
 		}
 	}
-	return pause
+	if longest == 0 {
+		return nil
+	}
+	if m.pacer.pauses[longestKey] == nil {
+		m.pacer.pauses[longestKey] = &Pause{marks: m, key: longestKey, done: make(chan struct{})}
+	}
+	return m.pacer.pauses[longestKey]
+}
+
+// Poll returns how long a write that must start by latest waits for Done before it polls again, or 0 once the pause has ended.
+func (p *Pause) Poll(now, latest time.Time) time.Duration {
+	m := p.marks
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.pacer.pauses[p.key] != p {
+		return 0
+	}
+	m.expireHoldsLocked(now)
+	if remaining := min(m.pacer.getRemaining(now, p.key), latest.Sub(now)); remaining > 0 && !m.isHeldLocked(p.key) {
+		return remaining
+	}
+	delete(m.pacer.pauses, p.key)
+	close(p.done)
+	return 0
+}
+
+// Done is closed when the pause ends.
+func (p *Pause) Done() <-chan struct{} { return p.done }
+
+// isHeldLocked reports whether a burst keeps key marked, so that a pause would gain nothing.
+func (m *Marks) isHeldLocked(key Key) bool {
+	_, isShardHeld := m.heldUntil[ShardKey]
+	_, isPartitionHeld := m.heldUntil[key.GetPartition()]
+	return isShardHeld || isPartitionHeld
 }

@@ -5,6 +5,35 @@ import (
 	"time"
 )
 
+func (m *testMarks) getPause(now time.Time, key Key) time.Duration {
+	if pause := m.JoinPause(now, []Key{key}); pause != nil {
+		return pause.Poll(now, now.Add(time.Hour))
+	}
+	return 0
+}
+
+func TestPauseEndsForAllWritesAtTheFirstTimeLimit(t *testing.T) {
+	row := NewPartitionKey(1, []byte("flags")).WithRow([]byte("a"))
+	m := &testMarks{Marks: NewMarks(), now: time.Unix(1000, 0)}
+	m.acquire(row)
+	for range 1000 {
+		m.IsMarked(m.now, row)
+	}
+	limit, laterLimit := m.now.Add(time.Millisecond), m.now.Add(time.Hour)
+	first, second := m.JoinPause(m.now, []Key{row}), m.JoinPause(m.now, []Key{row})
+	remaining := [...]time.Duration{
+		first.Poll(m.now, limit), second.Poll(m.now, laterLimit), first.Poll(limit, limit), second.Poll(limit, laterLimit), m.getPause(limit, row),
+	}
+	if expected := [...]time.Duration{time.Millisecond, maxPause, 0, 0, maxPause}; remaining != expected {
+		t.Errorf("remaining=%v for two writes before the first one's limit, both at it, and a new write; expected %v", remaining, expected)
+	}
+	select {
+	case <-second.Done():
+	default:
+		t.Error("Done is open after the end of the pause")
+	}
+}
+
 func TestPauseFollowsTheReadsThatAMarkTurnedAway(t *testing.T) {
 	partition := NewPartitionKey(1, []byte("flags"))
 	row, other := partition.WithRow([]byte("a")), partition.WithRow([]byte("b"))
@@ -16,23 +45,23 @@ func TestPauseFollowsTheReadsThatAMarkTurnedAway(t *testing.T) {
 		"few reads":                  {row, row, freeReadCount, 0, 0},
 		"gets of a row":              {row, row, freeReadCount + 20, 20 * pausePerRead, 0},
 		"gets of another row":        {row, other, 1000, 0, 0},
-		"gets under a partition":     {partition, row, 1000, MaxPause, MaxPause},
-		"Redis reads of a partition": {row, partition, 1000, MaxPause, MaxPause},
+		"gets under a partition":     {partition, row, 1000, maxPause, maxPause},
+		"Redis reads of a partition": {row, partition, 1000, maxPause, maxPause},
 	} {
 		m := &testMarks{Marks: NewMarks(), now: time.Unix(1000, 0)}
 		claim := m.acquire(test.written)
 		for range test.readCount {
 			m.IsMarked(m.now, test.read)
 		}
-		pauseUnderMark := m.GetPause(m.now, []Key{test.written})
+		pauseUnderMark := m.getPause(m.now, test.written)
 		m.now = m.now.Add(time.Second)
 		m.Release(m.now, claim)
-		pause, otherPause := m.GetPause(m.now, []Key{test.written}), m.GetPause(m.now, []Key{other})
+		pause, otherPause := m.getPause(m.now, test.written), m.getPause(m.now, other)
 		if pauseUnderMark != test.expected || pause != test.expected || otherPause != test.expectedOther {
 			t.Errorf("%s: pause=%s under the mark, %s after it and %s for another row, expected %s and %s",
 				name, pauseUnderMark, pause, otherPause, test.expected, test.expectedOther)
 		}
-		if pause = m.GetPause(m.now.Add(test.expected), []Key{test.written}); pause != 0 || len(m.pacer.readCounts) > 0 {
+		if pause = m.getPause(m.now.Add(test.expected), test.written); pause != 0 || len(m.pacer.readCounts) > 0 {
 			t.Errorf("%s: pause=%s and read_counts=%v after the pause", name, pause, m.pacer.readCounts)
 		}
 	}

@@ -120,6 +120,23 @@ func (t *Tail) BuildUpdate(generation uint64, known *wire.CachePosition, include
 	return update
 }
 
+// TrimUpdate removes what the log has gained since a request arrived at the position arrivedAt, except the invalidations up to
+// requiredPosition and the last change of the pairs. Otherwise responses would grow with a node's queue, and so lengthen it.
+func TrimUpdate(update *wire.CacheUpdate, arrivedAt, requiredPosition uint64) {
+	end := min(max(arrivedAt, requiredPosition, update.Pairs.GetPosition()), update.Position)
+	countBatchesUpTo := func(position uint64) int {
+		return len(update.Batches) - int(min(update.Position-position, uint64(len(update.Batches))))
+	}
+	keptCount := countBatchesUpTo(end)
+	for index := countBatchesUpTo(min(arrivedAt, end)); index < keptCount; index++ {
+		if batch := update.Batches[index]; len(batch.Values) > 0 {
+			update.Batches[index] = limitBatch(batch, maxTailCost)
+		}
+	}
+	update.Batches = update.Batches[:keptCount]
+	update.Position = end
+}
+
 // maxValueLag is the number of batches after its invalidation from which a value is dropped unchecked.
 const maxValueLag = 64
 

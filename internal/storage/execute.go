@@ -113,7 +113,7 @@ func (n *Node) handleExecute(call *transport.Call) {
 	e.request = request
 	e.deadline = call.ReceivedAt.Add(request.Timeout())
 	if request.CachePosition != nil {
-		e.fills = &fillReport{}
+		e.fills = &fillReport{arrivedAt: n.invalidations.GetPosition()}
 	}
 	e.span = tracing.StartSpan(n.config.Tracer, "kvgate.storage/Execute", request, call.ReceivedAt)
 	// The controller must keep working during an overload.

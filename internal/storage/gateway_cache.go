@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/cachelog"
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/invalidation"
 	"github.com/kiwave/kvgate/internal/storage/replica"
@@ -47,8 +48,8 @@ func (n invalidationHost) SubmitWrite(member *replica.Replica, write *replica.Wr
 type fillReport struct {
 	wire.CacheReport
 	recordedReadCount, rowBytes int
-	// confirmedAt is the position of ConfirmingNodeId.
-	confirmedAt *wire.CachePosition
+	// arrivedAt is this node's position when the request arrived, and confirmedAt the position of ConfirmingNodeId. Each can be nil.
+	arrivedAt, confirmedAt *wire.CachePosition
 }
 
 // prepareFill must precede the read of the last call that s.add has added.
@@ -99,6 +100,9 @@ func (n *Node) completeCacheReport(fills *fillReport, request *wire.Request) *wi
 	fills.Update = n.invalidations.BuildUpdate(request.CachePosition)
 	if !fills.Update.Reaches(fills.confirmedAt) {
 		fills.ConfirmingNodeId = 0
+	}
+	if fills.Update.Reaches(fills.arrivedAt) {
+		cachelog.TrimUpdate(fills.Update, fills.arrivedAt.Position, fills.confirmedAt.GetPosition())
 	}
 	return &fills.CacheReport
 }

@@ -13,11 +13,7 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-const (
-	invalidationRetryAfter = 100 * time.Millisecond
-	// maxPauseWait leaves time for the write that precedes the longest pause.
-	maxPauseWait = cachelog.MaxPause + 50*time.Millisecond
-)
+const invalidationRetryAfter = 100 * time.Millisecond
 
 // termMarks is the marks of one leadership. A later one must not share their invalidations, because another leader may have served
 // fills in between.
@@ -191,23 +187,28 @@ func splitWrite(write *replica.Write, isSelected func(*wire.Operation) bool) (se
 // submitAfterPause is submitMarked, once the gateways have had time to use the rows since their last write. It does not block.
 func (s *Service) submitAfterPause(member *replica.Replica, write *replica.Write, changes changeSet) {
 	startedAt := time.Now()
-	latest := startedAt.Add(min(maxPauseWait, write.Deadline.Sub(startedAt)/4))
-	getPause := func(now time.Time) time.Duration {
-		stored, found := s.marks.Load(member.ShardID)
-		if !found || s.config.Scope.GetUptime() >= time.Duration(s.pacesUntil.Load()) {
-			return 0
-		}
-		return min(stored.(*termMarks).GetPause(now, changes.keys), latest.Sub(now))
+	var pause *cachelog.Pause
+	if stored, found := s.marks.Load(member.ShardID); found && s.config.Scope.GetUptime() < time.Duration(s.pacesUntil.Load()) {
+		pause = stored.(*termMarks).JoinPause(startedAt, changes.keys)
 	}
-	pause := getPause(startedAt)
-	if pause <= 0 || !s.config.Scope.Spawn(func() {
-		for pause > 0 && s.config.Scope.Sleep(pause) {
-			pause = getPause(time.Now())
-		}
+	if pause == nil || !s.config.Scope.Spawn(func() {
+		s.waitForPause(pause, startedAt.Add(write.Deadline.Sub(startedAt)/4))
 		write.InvalidationWait = time.Since(startedAt)
 		s.submitMarked(member, write, changes)
 	}) {
 		s.submitMarked(member, write, changes)
+	}
+}
+
+// waitForPause ends pause at latest, for all of its writes.
+func (s *Service) waitForPause(pause *cachelog.Pause, latest time.Time) {
+	for remaining := pause.Poll(time.Now(), latest); remaining > 0; remaining = pause.Poll(time.Now(), latest) {
+		select {
+		case <-time.After(remaining):
+		case <-pause.Done():
+		case <-s.config.Scope.Done():
+			return
+		}
 	}
 }
 

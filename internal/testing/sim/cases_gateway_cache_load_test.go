@@ -37,6 +37,7 @@ const (
 type sharedLoad struct {
 	cacheScenario
 	minVersions [sharedKeyCount]atomic.Uint64
+	timeoutUs   uint32
 
 	mutex                 sync.Mutex
 	readTimes, writeTimes []time.Duration
@@ -47,7 +48,8 @@ func formatSharedKey(index uint64) string { return fmt.Sprint(cachedPrefix, inde
 // execute returns nil after a failure.
 func (l *sharedLoad) execute(gatewayName string, times *[]time.Duration, operations ...*wire.Operation) []*wire.Result {
 	startedAt, response := time.Now(), &wire.Response{}
-	err := l.Call(gatewayName, wire.Method_METHOD_EXECUTE, &wire.Request{Namespace: "default", Operations: operations}, response)
+	request := &wire.Request{Namespace: "default", Operations: operations, TimeoutUs: l.timeoutUs}
+	err := l.Call(gatewayName, wire.Method_METHOD_EXECUTE, request, response)
 	isFailure := func(result *wire.Result) bool { return result.Code.IsRetryable() }
 	if err != nil || response.Failure != nil || slices.ContainsFunc(response.Results, isFailure) {
 		l.t.Errorf("gateway=%s: response=%.300v and error=%v", gatewayName, response, err)
@@ -191,11 +193,18 @@ func TestCacheHitsUnderSharedWrites(t *testing.T) {
 	})
 }
 
-// The writes overlap, so without pauses the row would stay marked, and every read would go to its leader.
+// The writes overlap, so without pauses the row would stay marked, and every read would go to its leader. With the short timeout, each
+// write reaches its time limit during a pause, as it does with a longer one on a slow network.
 func TestBusyLeaderKeepsAPopularRowCachedBetweenWrites(t *testing.T) {
+	for _, timeout := range []time.Duration{wire.DefaultTimeout, 500 * time.Millisecond} {
+		t.Run(timeout.String(), func(t *testing.T) { checkPopularRowStaysCached(t, timeout) })
+	}
+}
+
+func checkPopularRowStaysCached(t *testing.T, timeout time.Duration) {
 	options := sim.Options{GatewayCount: 4, NetworkLatency: time.Millisecond, OmitsSyncedCopies: true}
 	runCacheScenario(t, options, func(t *testing.T, s cacheScenario) {
-		load := &sharedLoad{cacheScenario: s}
+		load := &sharedLoad{cacheScenario: s, timeoutUs: uint32(timeout.Microseconds())}
 		var calls sync.WaitGroup
 		stopWrites := s.startLoop(10*time.Millisecond, func() {
 			calls.Go(func() { load.execute("g0", &load.writeTimes, newPut(formatSharedKey(0), "", "")) })
@@ -213,6 +222,7 @@ func TestBusyLeaderKeepsAPopularRowCachedBetweenWrites(t *testing.T) {
 		if slowest := slices.Max(load.writeTimes); hitCount < missCount || slowest > 400*time.Millisecond {
 			t.Errorf("hit_count=%d, miss_count=%d and a write of %s, expected mostly hits and at most 400ms", hitCount, missCount, slowest)
 		}
+		t.Logf("hit_count=%d, miss_count=%d", hitCount, missCount)
 	}, disableController, func(_ string, config *node.StorageConfig) {
 		config.Network = simnet.NewProcessor(config.Network, simnet.Costs{Call: 200 * time.Microsecond}, 1)
 	})
