@@ -7,7 +7,10 @@ import (
 )
 
 // TuneGateway configures a gateway's process.
-func TuneGateway() { gatewayGCPolicy.apply() }
+func TuneGateway() {
+	go growDescriptorTable()
+	gatewayGCPolicy.apply()
+}
 
 // AddGatewayCache raises the memory limit of TuneGateway by the current size of the gateway's cache.
 func AddGatewayCache(getCacheBytes func() int64) {
@@ -17,11 +20,15 @@ func AddGatewayCache(getCacheBytes func() int64) {
 }
 
 // TuneSidecar configures a sidecar's process.
-func TuneSidecar() { sidecarGCPolicy.apply() }
+func TuneSidecar() {
+	go growDescriptorTable()
+	sidecarGCPolicy.apply()
+}
 
 // TuneStorage configures the process of a storage node whose caches and memtables take cacheBytes. It
 // returns the number of CPUs that the process may use.
 func TuneStorage(cacheBytes int64) (cpuCount int) {
+	go growDescriptorTable()
 	newStorageGCPolicy(cacheBytes).apply()
 	background.YieldToCollections()
 	return addSchedulerSlots()
