@@ -35,6 +35,31 @@ The wrong guess was that the rule could apply at all times. At the start of a bu
 When one node lost 80% of its CPU time at 60% of the capacity, 94.5, 90.0 and 100% of the actions succeeded before, and 99.5, 100 and 97.8% after.
 In one run each with undeclared `chat`, a burst's goodput went from 0.72 to 0.81 on 12 nodes, and from 0.79 to 0.76 on 3, which is within the noise.
 
+## Spikes of refusals from one node's queue
+
+The rehearsal still had spikes of 100 to 300 refusals in one second, far more than one node's users. The suspected cause was a surge after a gain of leaderships. It needs none.
+A node with a long queue asks for a twentieth of its load, to drain the queue quickly. Its remote actions alone bring more than that, so most actions of the **whole fleet** were refused, although few of them reach that node.
+
+The model has the real servers in virtual time, 1 ms per link, actions of 62 calls in 12 stages, and a timeout of 2 s. Three times in 12 s, one node loses part of its CPU time for 3 s. A cell has
+the refused and the failed actions of one run. Every variant applies only while most peers have their usual demand.
+
+| Nodes; actions/s; CPU time lost | Before | The correction is at most a half | The node overstates its local share | **The report names the part that only drains** |
+| --- | --- | --- | --- | --- |
+| 24, with a shard key; 1,100; 70% | 193, 0 | 33, 0 | 226, 0 | 32, 0 |
+| 24, with a shard key; 1,100; 80% | 125, 9 | 16, 12 | 209, 11 | 33, 11 |
+| 24; 600; 70% | 674, 0 | 28, 0 | 101, 0 | 268, 0 |
+| 24; 600; 85% | 953, 3 | 194, 16 | 614, 5 | 695, 15 |
+| 12; 400; 70% | 786, 0 | | | 452, 0 |
+| 6; 300; 70% | 1,215, 0 | 914, 17 | | 1,128, 0 |
+| 3; 140; 70%; the sum of four seeds | 2,971, 0 | | | 2,401, 0 |
+| 3; 200, near saturation; 70%; the sum of four seeds | 5,318, 229 | | | 4,688, 127 |
+
+- The bound on the whole correction refuses least, but it also admits the node's own users into its queue. On 6 nodes that broke actions. That run's bound also applied whenever the node's own demand was steady.
+- The overstated share gained little, because of the bound *s/p*.
+- In the chosen variant, local actions get the whole correction. Remote ones may use half of the node's capacity, as far as they are unrelated to it (1 - *p*/*s*). The value is a new key of the report, which earlier gateways ignore.
+
+**The cost** is a few more timeouts on a node that has lost nearly all of its CPU time. Without a shard key, the remote load alone then exceeds its capacity, and is still shed until the node is evicted.
+
 ## The cost of 400 tenants
 
 On those machines, aging every tenant's sums every 5 ms took 3% of a storage node's CPU time and 4 to 5% of a gateway's. Under a steady load no level depends on them,

@@ -111,7 +111,7 @@ type flowTable struct {
 func (t *flowTable) record(info *RequestInfo, cost, starts, offeredCount float64) {
 	sample := &flowMeter{demand: cost * offeredCount, arrivalRate: starts * offeredCount, admittedDemand: cost, admittedRate: starts}
 	t.total.add(sample)
-	hasPartition := info.Partition != 0 && info.Partition != runningKey
+	hasPartition := info.Partition != 0 && info.Partition < drainKey
 	if hasPartition && t.partitions[info.Partition%partitionBucketCount].record(info, sample, &t.total, starts) {
 		return
 	}

@@ -37,10 +37,19 @@ func (c *Controller) computeLocalShareLocked(now time.Time, report *Report) floa
 // Locality compares the actions whose first request reaches one storage node, its local ones, with the remote ones. If they
 // bring more than their part of its load, as with a shard key, refusing them first relieves the node with fewer refusals.
 //
-// The two levels below together admit as much of the node's load as the level of its report would if it applied to every action.
+// Without a DrainLevel, the two levels below together admit as much of the node's load as the level of its report would if it applied to every action.
 type Locality struct {
 	// ActionShare is the fraction of all actions that are local, and LoadShare the fraction of the node's load that they bring.
 	ActionShare, LoadShare float64
+	// DrainLevel is the part of the node's levels that only drains its queue sooner. That is not worth the refusal
+	// of actions that never reach the node.
+	DrainLevel float64
+}
+
+// GetLocality returns the Locality of the node that sent r.
+func (r *Report) GetLocality(actionShare float64) Locality {
+	drainLevel, _ := r.findLevel(drainKey)
+	return Locality{ActionShare: actionShare, LoadShare: float64(r.LocalShare), DrainLevel: float64(fadeLevel(drainLevel, 0))}
 }
 
 // ShedRemote returns what applies to the remote actions of a node that asks for shedding.
@@ -50,7 +59,9 @@ func (l Locality) ShedRemote(shedding Shedding) Shedding {
 	}
 	// The second bound keeps ShedLocal from refusing every local action.
 	gain := min(l.LoadShare/l.ActionShare, (1-l.ActionShare)/(1-l.LoadShare))
-	shedding.Level = max(shedding.Level-float32(math.Log(gain)), 0)
+	// The node's whole load is that of ActionShare/LoadShare of all actions.
+	unrelatedShare := 1 - l.ActionShare/l.LoadShare
+	shedding.Level = max(shedding.Level-float32(math.Log(gain)+unrelatedShare*l.DrainLevel), 0)
 	shedding.RunningLevel = min(shedding.RunningLevel, shedding.Level)
 	return shedding
 }

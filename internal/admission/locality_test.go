@@ -25,7 +25,7 @@ func TestLocalityAdmitsTheSameLoadAndNoFewerActions(t *testing.T) {
 func TestLocalityChangesNothingWithoutAGain(t *testing.T) {
 	shedding, hot := Shedding{Level: 1, RunningLevel: 0.5}, Shedding{Level: 1, IsHotPartition: true}
 	for locality, expected := range map[Locality]Shedding{
-		{ActionShare: 0.1}: shedding, {LoadShare: 0.9}: shedding, {0.5, 0.4}: shedding, {0.1, math.NaN()}: shedding, {0.1, 2}: shedding, {0.1, 0.9}: hot,
+		{ActionShare: 0.1}: shedding, {LoadShare: 0.9}: shedding, {0.5, 0.4, 2}: shedding, {0.1, math.NaN(), 2}: shedding, {0.1, 2, 2}: shedding, {0.1, 0.9, 2}: hot,
 	} {
 		if remote, local := locality.ShedRemote(expected), locality.ShedLocal(expected, 1); remote != expected || local != expected {
 			t.Errorf("%+v gives remote=%+v and local=%+v, expected %+v", locality, remote, local, expected)
@@ -78,5 +78,31 @@ func TestOnlyACommonSurgeShedsAllActionsAlikeAtFirst(t *testing.T) {
 		if report := controller.GetReport(); report == nil || report.LocalShare != expectedShare {
 			t.Errorf("are_peers_steady=%t: report=%+v, expected LocalShare=%g", arePeersSteady, report, expectedShare)
 		}
+	}
+}
+
+// One of 120 nodes has a long queue at its usual load, of which the remote actions bring a quarter.
+func TestQueueOfOneNodeIsDrainedByItsLocalActions(t *testing.T) {
+	for arePeersSteady, expectedRemote := range map[bool][2]float64{true: {1, 1}, false: {0, 0.3}} {
+		controller, now := New(Config{}), modelEpoch
+		controller.SetPeersSteady(arePeersSteady)
+		for index := range uint64(8000) {
+			now = now.Add(time.Millisecond)
+			controller.RecordWork(now, &RequestInfo{ActionID: 4 * index}, Work{Calls: 3})
+			controller.RecordWork(now, &RequestInfo{ActionID: 4*index + 2, InProgress: true}, Work{Calls: 1})
+			delay := time.Millisecond
+			if index >= 5000 {
+				delay = time.Second
+			}
+			controller.ObserveDelay(now, Reads, delay)
+		}
+		report := controller.GetReport()
+		if report == nil {
+			t.Fatal("a delay of 1s for 3s caused no shedding")
+		}
+		locality, shedding := report.GetLocality(1.0/120), report.Lookup(now, &Flow{})
+		remote := locality.ShedRemote(shedding).GetFraction()
+		expectBetween(t, "admitted fraction of the remote actions", remote, expectedRemote[0], expectedRemote[1])
+		expectBetween(t, "admitted fraction of the local actions", locality.ShedLocal(shedding, remote).GetFraction(), 0, 0.01)
 	}
 }

@@ -130,6 +130,10 @@ func (c *Controller) computeLevelsLocked(elapsed time.Duration) *Report {
 	if excess := c.computeExcessPressureLocked(); report != nil && excess > 0 {
 		report.add(runningKey, excess+min(delayError-1, excess))
 	}
+	// Remote actions that use half of the capacity let the queue drain too. In a common rise of the load they need the whole correction.
+	if drainLevel := -math.Log(2 * factor); report != nil && drainLevel > 0 && c.arePeersSteady.Load() {
+		report.add(drainKey, drainLevel)
+	}
 	return report
 }
 

@@ -15,6 +15,8 @@ const (
 	maxLevel = 8
 	// runningKey is the key of the highest level that applies to the actions in progress of a shed flow.
 	runningKey = math.MaxUint64
+	// drainKey is the key of Locality.DrainLevel.
+	drainKey = runningKey - 1
 	// otherTenants stands for every tenant that a report does not list.
 	otherTenants = 0
 )
@@ -22,7 +24,7 @@ const (
 // Report has the levels that one server asks for. It is immutable, and a nil Report sheds nothing.
 // It is short whatever the number of tenants, so every response carries all of it.
 type Report struct {
-	// Keys and Levels are parallel. A key is a partition's hash, a result of makeFlowKey or runningKey.
+	// Keys and Levels are parallel. A key is a partition's hash, a result of makeFlowKey, runningKey or drainKey.
 	Keys   []uint64
 	Levels []float32
 	// HasDebt means that the ratio of Controller.ObserveCompactionLoad is near or above its target.

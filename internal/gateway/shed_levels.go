@@ -93,7 +93,7 @@ func (g *Gateway) computeShedLevels(now time.Time, view *view, info *admission.R
 		shedding := report.Lookup(now, &info.Flow)
 		if !info.IsStandalone {
 			othersFraction := (nodes.fractionSum - shedding.GetFraction()) / float64(max(nodes.count-1, 1))
-			shedding = nodes.getLocality(report).ShedLocal(shedding, min(othersFraction, general.GetFraction()))
+			shedding = report.GetLocality(nodes.actionShare).ShedLocal(shedding, min(othersFraction, general.GetFraction()))
 		}
 		result.applied = result.applied.Max(shedding)
 	}
@@ -114,10 +114,6 @@ type reportSummary struct {
 	actionShare float64
 }
 
-func (s *reportSummary) getLocality(report *admission.Report) admission.Locality {
-	return admission.Locality{ActionShare: s.actionShare, LoadShare: float64(report.LocalShare)}
-}
-
 // summarizeReports leaves out a node without a leadership. It was often evicted, and its delay describes that fault.
 // It counts only for its compaction debt, which it reports when a quorum may need it.
 func (g *Gateway) summarizeReports(now time.Time, view *view, flow *admission.Flow) (summary reportSummary) {
@@ -130,7 +126,7 @@ func (g *Gateway) summarizeReports(now time.Time, view *view, flow *admission.Fl
 		}
 		shedding := report.Lookup(now, flow)
 		if shedding != (admission.Shedding{}) {
-			summary.remote = summary.remote.Max(summary.getLocality(report).ShedRemote(shedding))
+			summary.remote = summary.remote.Max(report.GetLocality(summary.actionShare).ShedRemote(shedding))
 		}
 		if summary.count++; summary.count == 1 || shedding.Level < summary.lowest.Level {
 			summary.lowest = shedding
