@@ -153,3 +153,32 @@ func TestHedgeOfALeaderOutlastsTheClustersRecentStalls(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheFirstReadOfAPausedLeaderWaitsForTheStallAllowance(t *testing.T) {
+	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
+		for range 2 {
+			advanceTime(time.Millisecond)
+			c.callGateway(newGet(1), newGet(2))
+			for _, node := range c.gateway.view.Load().nodes {
+				node.timing.stallAllowance.Store(int64(maxStallAllowance))
+			}
+			c.network.Pause(formatHost(1))
+			var responses []<-chan timedResponse
+			for readIndex, hedgeDelay := range []time.Duration{maxStallAllowance + minHedgeDelay, minHedgeDelay} {
+				_, previousCount := c.countQueriesAndOperations()
+				responses = append(responses, c.startCall(newRequest(newGet(1))))
+				for _, isDue := range []bool{false, true} {
+					advanceTime(hedgeDelay * 3 / 4)
+					if _, operationCount := c.countQueriesAndOperations(); operationCount > previousCount != isDue {
+						t.Errorf("read_index=%d: is_hedged=%t, expected %t", readIndex, !isDue, isDue)
+					}
+				}
+				advanceTime(time.Millisecond)
+			}
+			c.network.Resume(formatHost(1))
+			for _, response := range responses {
+				(<-response).requireCodes(t, wire.CodeNotFound)
+			}
+		}
+	})
+}
