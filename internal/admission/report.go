@@ -69,6 +69,12 @@ func (r *Report) Lookup(now time.Time, flow *Flow) Shedding {
 	return shedding
 }
 
+// SinglesOut reports whether r lists the tenant of flow by name, and spares other traffic.
+func (r *Report) SinglesOut(flow *Flow) bool {
+	_, isListed := r.findLevel(makeFlowKey(flow.Tenant, flow.getPriorityIndex()))
+	return isListed && slices.Contains(r.Levels, 0)
+}
+
 // fadeLevel fades slowly at first, since most reports are renewed long before they expire. It also bounds
 // a level that came from the network.
 func fadeLevel(level float32, age time.Duration) float32 {

@@ -72,7 +72,7 @@ func (m *mark) hasFailed() bool {
 func NewMarks() *Marks {
 	return &Marks{
 		marks: map[Key]*mark{}, rowCounts: map[Key]int{}, heldUntil: map[Key]time.Time{}, keyCounts: map[Key]int{},
-		pacer: pacer{readCounts: map[Key]int{}, pausedUntil: map[Key]time.Time{}, pauses: map[Key]*Pause{}},
+		pacer: pacer{uncachedReads: map[Key]uncachedReads{}, pausedUntil: map[Key]time.Time{}, pauses: map[Key]*Pause{}},
 	}
 }
 
@@ -215,9 +215,9 @@ func (m *Marks) IsMarked(now time.Time, key Key) bool {
 	m.expireHoldsLocked(now)
 	switch {
 	case m.marks[key] != nil || m.rowCounts[key] > 0:
-		m.pacer.readCounts[key]++
+		m.pacer.recordRead(now, key)
 	case m.marks[key.GetPartition()] != nil:
-		m.pacer.readCounts[key.GetPartition()]++
+		m.pacer.recordRead(now, key.GetPartition())
 	default:
 		return m.marks[ShardKey] != nil
 	}

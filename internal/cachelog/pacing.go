@@ -7,25 +7,41 @@ import (
 
 // While a key is marked, the reads of every gateway go to its leader. Frequent writes to a popular key would keep it marked, and
 // overload that node. So a mark that has turned away more than freeReadCount reads takes no further write, and the key then stays
-// unmarked for pausePerRead times the excess. That bounds its uncached reads at 2,000 to 3,000 a second, whatever its rates.
+// unmarked for pausePerRead times the excess, which leaves it 2,000 to 3,000 uncached reads a second.
 const (
 	freeReadCount = 48
 	pausePerRead  = time.Millisecond
-	// maxPause bounds that time.
-	maxPause = 250 * time.Millisecond
+	// maxPauseRatio bounds the pause by the time for which the mark has turned reads away. The marks of an overloaded leader last
+	// longer, so a fixed bound would keep its key marked, and the leader overloaded. maxPause applies after a held mark or a fault.
+	maxPauseRatio = 12
+	maxPause      = time.Second
 )
 
 // pacer is the state of that rule. Its keys are rows and partitions.
 type pacer struct {
-	// readCounts has the reads that the present marks have turned away.
-	readCounts  map[Key]int
-	pausedUntil map[Key]time.Time
+	// uncachedReads has the reads that the present marks have turned away.
+	uncachedReads map[Key]uncachedReads
+	pausedUntil   map[Key]time.Time
 	// pauses has the keys for which writes wait.
 	pauses map[Key]*Pause
 }
 
+type uncachedReads struct {
+	count           int
+	firstAt, lastAt time.Time
+}
+
+func (p *pacer) recordRead(now time.Time, key Key) {
+	reads, found := p.uncachedReads[key]
+	if !found {
+		reads.firstAt = now
+	}
+	p.uncachedReads[key] = uncachedReads{reads.count + 1, reads.firstAt, now}
+}
+
 func (p *pacer) computePause(key Key) time.Duration {
-	return min(time.Duration(p.readCounts[key]-freeReadCount)*pausePerRead, maxPause)
+	reads := p.uncachedReads[key]
+	return min(time.Duration(reads.count-freeReadCount)*pausePerRead, maxPauseRatio*reads.lastAt.Sub(reads.firstAt), maxPause)
 }
 
 // startPause follows the removal of the last mark on key.
@@ -34,7 +50,7 @@ func (p *pacer) startPause(now time.Time, key Key) {
 		maps.DeleteFunc(p.pausedUntil, func(_ Key, until time.Time) bool { return !now.Before(until) })
 		p.pausedUntil[key] = now.Add(pause)
 	}
-	delete(p.readCounts, key)
+	delete(p.uncachedReads, key)
 }
 
 func (p *pacer) getRemaining(now time.Time, key Key) time.Duration {
@@ -58,7 +74,7 @@ func (m *Marks) JoinPause(now time.Time, keys []Key) *Pause {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.expireHoldsLocked(now)
-	if len(m.pacer.pausedUntil)+len(m.pacer.readCounts) == 0 {
+	if len(m.pacer.pausedUntil)+len(m.pacer.uncachedReads) == 0 {
 		return nil
 	}
 	var longest time.Duration

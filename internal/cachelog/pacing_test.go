@@ -12,13 +12,18 @@ func (m *testMarks) getPause(now time.Time, key Key) time.Duration {
 	return 0
 }
 
+func (m *testMarks) readRepeatedly(key Key, count int, interval time.Duration) {
+	for range count {
+		m.now = m.now.Add(interval)
+		m.IsMarked(m.now, key)
+	}
+}
+
 func TestPauseEndsForAllWritesAtTheFirstTimeLimit(t *testing.T) {
 	row := NewPartitionKey(1, []byte("flags")).WithRow([]byte("a"))
 	m := &testMarks{Marks: NewMarks(), now: time.Unix(1000, 0)}
 	m.acquire(row)
-	for range 1000 {
-		m.IsMarked(m.now, row)
-	}
+	m.readRepeatedly(row, 2000, time.Millisecond)
 	limit, laterLimit := m.now.Add(time.Millisecond), m.now.Add(time.Hour)
 	first, second := m.JoinPause(m.now, []Key{row}), m.JoinPause(m.now, []Key{row})
 	remaining := [...]time.Duration{
@@ -40,19 +45,19 @@ func TestPauseFollowsTheReadsThatAMarkTurnedAway(t *testing.T) {
 	for name, test := range map[string]struct {
 		written, read           Key
 		readCount               int
+		readInterval            time.Duration
 		expected, expectedOther time.Duration
 	}{
-		"few reads":                  {row, row, freeReadCount, 0, 0},
-		"gets of a row":              {row, row, freeReadCount + 20, 20 * pausePerRead, 0},
-		"gets of another row":        {row, other, 1000, 0, 0},
-		"gets under a partition":     {partition, row, 1000, maxPause, maxPause},
-		"Redis reads of a partition": {row, partition, 1000, maxPause, maxPause},
+		"few reads":                  {row, row, freeReadCount, time.Millisecond, 0, 0},
+		"gets of a row":              {row, row, freeReadCount + 20, time.Millisecond, 20 * pausePerRead, 0},
+		"many gets of a short mark":  {row, row, 1001, 10 * time.Microsecond, maxPauseRatio * 10 * time.Millisecond, 0},
+		"gets of another row":        {row, other, 2000, time.Millisecond, 0, 0},
+		"gets under a partition":     {partition, row, 2000, time.Millisecond, maxPause, maxPause},
+		"Redis reads of a partition": {row, partition, 2000, time.Millisecond, maxPause, maxPause},
 	} {
 		m := &testMarks{Marks: NewMarks(), now: time.Unix(1000, 0)}
 		claim := m.acquire(test.written)
-		for range test.readCount {
-			m.IsMarked(m.now, test.read)
-		}
+		m.readRepeatedly(test.read, test.readCount, test.readInterval)
 		pauseUnderMark := m.getPause(m.now, test.written)
 		m.now = m.now.Add(time.Second)
 		m.Release(m.now, claim)
@@ -61,8 +66,8 @@ func TestPauseFollowsTheReadsThatAMarkTurnedAway(t *testing.T) {
 			t.Errorf("%s: pause=%s under the mark, %s after it and %s for another row, expected %s and %s",
 				name, pauseUnderMark, pause, otherPause, test.expected, test.expectedOther)
 		}
-		if pause = m.getPause(m.now.Add(test.expected), test.written); pause != 0 || len(m.pacer.readCounts) > 0 {
-			t.Errorf("%s: pause=%s and read_counts=%v after the pause", name, pause, m.pacer.readCounts)
+		if pause = m.getPause(m.now.Add(test.expected), test.written); pause != 0 || len(m.pacer.uncachedReads) > 0 {
+			t.Errorf("%s: pause=%s and uncached_reads=%v after the pause", name, pause, m.pacer.uncachedReads)
 		}
 	}
 }

@@ -114,6 +114,7 @@ func (e *execution) sendFrameLocked(now time.Time, node *storageNode, request *w
 		e.tasks[index].frame = frame
 	}
 	g.recordRequest(now, node)
+	node.reach.recordRequest(&e.info)
 	e.scheduleCheckLocked(now.Add(node.timing.getHedgeDelay()))
 	request.ConcurrencyReport = g.buildConcurrencyReport(now, node)
 	var err error

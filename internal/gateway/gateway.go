@@ -56,6 +56,7 @@ type Gateway struct {
 	silenceDetected chan struct{}
 	// storageSheddingUntil is when every node's report has expired, relative to startedAt.
 	storageSheddingUntil atomic.Int64
+	actionStartCount     atomic.Uint64
 	startFanOut          fanOutMeter
 	// fullShardsUntil is the same for the nodes' fullShards.
 	fullShardsUntil atomic.Int64

@@ -130,6 +130,7 @@ func (e *execution) sendQuorumFrameLocked(now time.Time, frame *quorumFrame, req
 			return false
 		}
 		request.ConcurrencyReport = e.gateway.buildConcurrencyReport(now, node)
+		node.reach.recordRequest(&e.info)
 	}
 	e.gateway.recordRequest(now, node)
 	var err error

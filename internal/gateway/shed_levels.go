@@ -105,7 +105,7 @@ func (g *Gateway) computeShedLevels(now time.Time, view *view, info *admission.R
 
 // reportSummary describes the shedding of one flow on the storage nodes that count.
 type reportSummary struct {
-	// lowest is that of the node which sheds least, and remote the highest that a node needs from its remote actions.
+	// lowest is that of the node which sheds least, and remote what the nodes need from their remote actions.
 	lowest, remote admission.Shedding
 	// fractionSum adds the fractions that the count nodes admit.
 	fractionSum float64
@@ -117,7 +117,7 @@ type reportSummary struct {
 // summarizeReports leaves out a node without a leadership. It was often evicted, and its delay describes that fault.
 // It counts only for its compaction debt, which it reports when a quorum may need it.
 func (g *Gateway) summarizeReports(now time.Time, view *view, flow *admission.Flow) (summary reportSummary) {
-	isLeader := view.markLeaders()
+	isLeader, requests := view.markLeaders(), make([]remoteShedding, 0, 128)
 	summary.actionShare = g.startFanOut.getMean() / float64(max(len(view.nodes), 1))
 	for index, node := range view.nodes {
 		report := node.report.Load()
@@ -126,13 +126,19 @@ func (g *Gateway) summarizeReports(now time.Time, view *view, flow *admission.Fl
 		}
 		shedding := report.Lookup(now, flow)
 		if shedding != (admission.Shedding{}) {
-			summary.remote = summary.remote.Max(report.GetLocality(summary.actionShare).ShedRemote(shedding))
+			request := remoteShedding{report.GetLocality(summary.actionShare).ShedRemote(shedding), node.reach.getReach()}
+			// The reach of all actions says nothing about the ones that have caused these overloads.
+			if report.HasDebt || shedding.IsHotPartition || report.SinglesOut(flow) {
+				request.reach = 1
+			}
+			requests = append(requests, request)
 		}
 		if summary.count++; summary.count == 1 || shedding.Level < summary.lowest.Level {
 			summary.lowest = shedding
 		}
 		summary.fractionSum += shedding.GetFraction()
 	}
+	summary.remote = combineRemoteShedding(requests)
 	return summary
 }
 

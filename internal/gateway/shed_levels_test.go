@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -38,4 +39,53 @@ func TestOverloadedNodeShedsItsLocalActionsFirst(t *testing.T) {
 		startAction(0.15, newGet(2)).requireCodes(t, wire.CodeOverloaded)
 		startAction(0.05, newGet(1)).requireCodes(t, wire.CodeOverloaded)
 	})
+}
+
+func TestNodeThatFewActionsReachShedsOnlyItsLocalOnes(t *testing.T) {
+	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
+		actionID := uint64(0)
+		call := func(id uint64, isInProgress bool, operation *wire.Operation) timedResponse {
+			return <-c.startCall(&wire.Request{
+				Namespace: "default", Tenant: "heavy", ActionId: id, ActionInProgress: isInProgress, Operations: []*wire.Operation{operation},
+			})
+		}
+		// Every action starts on node 2, and one in interval continues on node 1, which then reports levels.
+		runActions := func(interval uint64, levels ...float32) {
+			c.update(func() { c.loads = nil })
+			time.Sleep(admission.ReportLifetime)
+			for count := range uint64(8 * reachWindowStarts) {
+				actionID += 2
+				// A higher rate would make the partitions hot.
+				time.Sleep(100 * time.Millisecond)
+				call(actionID, false, newGet(2)).requireCodes(t, wire.CodeNotFound)
+				for stage := 0; stage < 3 && count%interval == 0; stage++ {
+					call(actionID, true, newGet(1)).requireCodes(t, wire.CodeNotFound)
+				}
+			}
+			load := newRefusingLoad(t, "heavy")
+			load.ShedReport.Levels = append(slices.Repeat(levels[:1], len(load.ShedReport.Keys)), levels[1:]...)
+			load.ShedReport.Keys = append(load.ShedReport.Keys, 1)
+			c.update(func() { c.loads = map[uint64]*wire.Load{1: load} })
+			call(actionID, true, newGet(1))
+		}
+		highRank := admission.MakeActionID(0.9)
+
+		runActions(8, 3, 3)
+		call(highRank, false, newGet(2)).requireCodes(t, wire.CodeNotFound)
+		call(highRank, false, newGet(1)).requireCodes(t, wire.CodeOverloaded)
+
+		runActions(2, 3, 3)
+		call(highRank, false, newGet(2)).requireCodes(t, wire.CodeOverloaded)
+
+		// The node spares another flow, so this tenant has caused the overload.
+		runActions(8, 3, 0)
+		call(highRank, false, newGet(2)).requireCodes(t, wire.CodeOverloaded)
+	})
+}
+
+func TestRemoteSheddingNeedsAJointReach(t *testing.T) {
+	requests := []remoteShedding{{admission.Shedding{Level: 1}, 0.1}, {admission.Shedding{Level: 3}, 0.1}, {admission.Shedding{Level: 2}, 0.1}}
+	if two, three := combineRemoteShedding(requests[:2]), combineRemoteShedding(requests); two.Level != 0 || three.Level != 1 {
+		t.Errorf("level=%g for two nodes and %g for three, expected 0 and 1", two.Level, three.Level)
+	}
 }

@@ -26,6 +26,7 @@ type storageNode struct {
 	timing    readTiming
 	waiting   quota.Destination
 	report    atomic.Pointer[admission.Report]
+	reach     reachMeter
 	stopWatch context.CancelFunc
 	// fullShards is nil while all of the node's shards accept data.
 	fullShards atomic.Pointer[fullShardList]

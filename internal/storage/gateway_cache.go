@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
-	"github.com/kiwave/kvgate/internal/cachelog"
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/storage/invalidation"
 	"github.com/kiwave/kvgate/internal/storage/replica"
@@ -97,12 +96,9 @@ func (s *readSet) recordConfirmingNode(nodeID uint64, position *wire.CachePositi
 // completeCacheReport samples the node's position for a request that has a cache position.
 func (n *Node) completeCacheReport(fills *fillReport, request *wire.Request) *wire.CacheReport {
 	fills.NodeId = n.id
-	fills.Update = n.invalidations.BuildUpdate(request.CachePosition)
+	fills.Update = n.invalidations.BuildUpdate(request.CachePosition, fills.arrivedAt, fills.confirmedAt)
 	if !fills.Update.Reaches(fills.confirmedAt) {
 		fills.ConfirmingNodeId = 0
-	}
-	if fills.Update.Reaches(fills.arrivedAt) {
-		cachelog.TrimUpdate(fills.Update, fills.arrivedAt.Position, fills.confirmedAt.GetPosition())
 	}
 	return &fills.CacheReport
 }

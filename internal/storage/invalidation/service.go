@@ -128,9 +128,14 @@ func (s *Service) ObserveLeadershipChange() { s.wake.Notify() }
 // leader would each wait for their own detection. It does not block.
 func (s *Service) CheckConnections() { s.router.pool.CheckLiveness() }
 
-// BuildUpdate returns what a gateway at known lacks, or nil while the node has no position.
-func (s *Service) BuildUpdate(known *wire.CachePosition) *wire.CacheUpdate {
-	return s.tail.BuildUpdate(s.host.ClusterState().GetGeneration(), known, false)
+// BuildUpdate returns what a gateway at known lacks, or nil while the node has no position. Unless arrivedAt is nil, the update
+// ends at that result of GetPosition, or at required if that is later.
+func (s *Service) BuildUpdate(known, arrivedAt, required *wire.CachePosition) *wire.CacheUpdate {
+	update := s.tail.BuildUpdate(s.host.ClusterState().GetGeneration(), known, false)
+	if update.Reaches(arrivedAt) {
+		cachelog.TrimUpdate(update, arrivedAt.Position, required.GetPosition())
+	}
+	return update
 }
 
 // GetPosition returns the node's position in the log, or nil.

@@ -222,7 +222,7 @@ func checkPopularRowStaysCached(t *testing.T, timeout time.Duration) {
 		if slowest := slices.Max(load.writeTimes); hitCount < missCount || slowest > 400*time.Millisecond {
 			t.Errorf("hit_count=%d, miss_count=%d and a write of %s, expected mostly hits and at most 400ms", hitCount, missCount, slowest)
 		}
-		t.Logf("hit_count=%d, miss_count=%d", hitCount, missCount)
+		t.Logf("hit_count=%d, miss_count=%d and a write of %s", hitCount, missCount, slices.Max(load.writeTimes))
 	}, disableController, func(_ string, config *node.StorageConfig) {
 		config.Network = simnet.NewProcessor(config.Network, simnet.Costs{Call: 200 * time.Microsecond}, 1)
 	})
