@@ -13,7 +13,7 @@ const (
 	pausePerRead  = time.Millisecond
 	// maxPauseRatio bounds the pause by the time for which the mark has turned reads away. The marks of an overloaded leader last
 	// longer, so a fixed bound would keep its key marked, and the leader overloaded. maxPause applies after a held mark or a fault.
-	maxPauseRatio = 12
+	maxPauseRatio = 8
 	maxPause      = time.Second
 )
 

@@ -55,31 +55,29 @@ func TestNodeThatFewActionsReachShedsOnlyItsLocalOnes(t *testing.T) {
 			time.Sleep(admission.ReportLifetime)
 			for count := range uint64(8 * reachWindowStarts) {
 				actionID += 2
-				// A higher rate would make the partitions hot.
-				time.Sleep(100 * time.Millisecond)
-				call(actionID, false, newGet(2)).requireCodes(t, wire.CodeNotFound)
+				call(actionID, false, newPut(2, "")).requireCodes(t, wire.CodeOK)
 				for stage := 0; stage < 3 && count%interval == 0; stage++ {
-					call(actionID, true, newGet(1)).requireCodes(t, wire.CodeNotFound)
+					call(actionID, true, newPut(1, "")).requireCodes(t, wire.CodeOK)
 				}
 			}
 			load := newRefusingLoad(t, "heavy")
 			load.ShedReport.Levels = append(slices.Repeat(levels[:1], len(load.ShedReport.Keys)), levels[1:]...)
 			load.ShedReport.Keys = append(load.ShedReport.Keys, 1)
 			c.update(func() { c.loads = map[uint64]*wire.Load{1: load} })
-			call(actionID, true, newGet(1))
+			call(actionID, true, newPut(1, ""))
 		}
 		highRank := admission.MakeActionID(0.9)
 
 		runActions(8, 3, 3)
-		call(highRank, false, newGet(2)).requireCodes(t, wire.CodeNotFound)
-		call(highRank, false, newGet(1)).requireCodes(t, wire.CodeOverloaded)
+		call(highRank, false, newPut(2, "")).requireCodes(t, wire.CodeOK)
+		call(highRank, false, newPut(1, "")).requireCodes(t, wire.CodeOverloaded)
 
 		runActions(2, 3, 3)
-		call(highRank, false, newGet(2)).requireCodes(t, wire.CodeOverloaded)
+		call(highRank, false, newPut(2, "")).requireCodes(t, wire.CodeOverloaded)
 
 		// The node spares another flow, so this tenant has caused the overload.
 		runActions(8, 3, 0)
-		call(highRank, false, newGet(2)).requireCodes(t, wire.CodeOverloaded)
+		call(highRank, false, newPut(2, "")).requireCodes(t, wire.CodeOverloaded)
 	})
 }
 
