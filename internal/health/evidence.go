@@ -9,7 +9,7 @@ import (
 type Assessment struct {
 	// ReportedCondition follows from the gateways' verdicts that have reached this node.
 	ReportedCondition Condition
-	// IsSuspected asks all gateways to probe the peer, also those that send it no request.
+	// IsSuspected asks all observers to probe the peer, also those that send it no request.
 	IsSuspected bool
 	// IsAvoided means that reads should be confirmed by other voters.
 	IsAvoided bool
@@ -25,6 +25,8 @@ type peerRecord struct {
 	// reports has each gateway's most recent verdict, by gateway ID.
 	reports     map[uint64]report
 	incarnation uint64
+	// alertEndsAt follows the last complaint of a gateway that is no observer by signalWindow.
+	alertEndsAt time.Duration
 	// restarted hides the verdicts on the peer's previous process.
 	restarted latch
 	crashLoop CrashLoop
@@ -44,6 +46,13 @@ type report struct {
 func (m *Monitor) RecordVerdict(now time.Duration, gatewayID uint64, zone string, nodeID uint64, verdict Verdict) {
 	if record := m.peers[nodeID]; record != nil {
 		record.reports[gatewayID] = report{zone, verdict, now}
+	}
+}
+
+// RecordPassiveVerdict takes the verdict of a gateway that is no observer. It is no vote, but a complaint makes the observers probe nodeID.
+func (m *Monitor) RecordPassiveVerdict(now time.Duration, nodeID uint64, verdict Verdict) {
+	if record := m.peers[nodeID]; record != nil && (verdict == Late || verdict == Unanswered) {
+		record.alertEndsAt = now + signalWindow
 	}
 }
 
@@ -88,9 +97,10 @@ func (m *Monitor) judgePeer(now time.Duration, gatewayCounts map[string]int, pee
 		observed = observation{fault: fault}
 	}
 	record.updateCondition(now, m.config.TickInterval, minFaultTime, observed)
+	hasComplaint := len(counts.complaintsByZone) > 0 || now < record.alertEndsAt
 	record.assessment = Assessment{
 		ReportedCondition: record.condition,
-		IsSuspected:       peer.IsLive && (record.condition != Healthy || isEvidenceValid && len(counts.complaintsByZone) > 0),
+		IsSuspected:       peer.IsLive && (record.condition != Healthy || isEvidenceValid && hasComplaint),
 		IsAvoided:         max(record.condition, peer.Status.Condition) == Slow || isOutlier(peer.PeakRoundTrip, m.referenceRoundTrip),
 		HasMoreSpace:      record.compareSpace(now, peer.Status.Space, m.status.Space),
 

@@ -50,7 +50,8 @@ type NodeSample struct {
 // Prober decides which storage nodes a gateway probes, and turns the round trips into verdicts. It
 // probes nothing while no node is suspected. The zero value is ready. It is not safe for concurrent use.
 type Prober struct {
-	// IsPassive is set for a gateway that SelectObservers omits. It probes only the nodes that leave its own requests waiting.
+	// IsPassive is set for a gateway that SelectObservers omits. It probes only the nodes that leave its own requests waiting,
+	// and judges one only until the observers are asked to.
 	IsPassive bool
 
 	targets map[uint64]*target
@@ -63,7 +64,9 @@ type target struct {
 	// isUnanswered holds from a probe's sentAt until an answer, also across failed attempts.
 	isDue, isInFlight, isUnanswered bool
 	sentAt, roundTrip, sampledAt    time.Duration
-	probeSession                    *probeSession
+	// lateSince is sentAt of the first of the consecutive probes that took longDelay.
+	lateSince    time.Duration
+	probeSession *probeSession
 	// jitter is that of the recent probes, as computed by timer.
 	timer  LinkTimer
 	jitter time.Duration
@@ -116,6 +119,9 @@ func (p *Prober) ScheduleProbes(now time.Duration, nodes []NodeSample, listPeers
 				if now-due.sentAt > minProbation {
 					due.timer, due.jitter = LinkTimer{}, 0
 				}
+				if !due.isLate(now) {
+					due.lateSince = now
+				}
 				due.sentAt = now
 			}
 			due.isDue, due.isInFlight, due.isUnanswered = false, true, true
@@ -165,6 +171,7 @@ func (p *Prober) updateTargets(now time.Duration, nodes []NodeSample) {
 }
 
 // probeStalledNode selects at most one node, and none if all are slow, so that the probes add little to an overload.
+// If its probes stay late and nobody suspects it, the observers may have no traffic, so this gateway must raise the suspicion.
 func (p *Prober) probeStalledNode(now time.Duration, nodes []NodeSample) {
 	var slowest NodeSample
 	p.delays = p.delays[:0]
@@ -172,13 +179,26 @@ func (p *Prober) probeStalledNode(now time.Duration, nodes []NodeSample) {
 		if node.CallDelay > 0 {
 			p.delays = append(p.delays, node.CallDelay)
 		}
+		if node.IsSuspected {
+			p.targets[node.ID].probeSession = nil
+		}
 		if node.CallDelay > slowest.CallDelay && now-p.targets[node.ID].sentAt >= MaxCallDelay {
 			slowest = node
 		}
 	}
-	if slowest.CallDelay >= longDelay && isOutlier(slowest.CallDelay, p.computeReferenceDelay()) {
-		p.targets[slowest.ID].isDue = true
+	if slowest.CallDelay < longDelay || !isOutlier(slowest.CallDelay, p.computeReferenceDelay()) {
+		return
 	}
+	stalled := p.targets[slowest.ID]
+	// An observer with traffic has complained by then.
+	if stalled.isDue = true; !slowest.IsSuspected && stalled.isLate(now) && now-stalled.lateSince >= 2*minFaultDuration {
+		stalled.markSuspected(now)
+	}
+}
+
+// isLate reports whether the last probe is unanswered, or is recent and took longDelay.
+func (t *target) isLate(now time.Duration) bool {
+	return t.isUnanswered || t.roundTrip >= longDelay && now-t.sentAt <= signalWindow
 }
 
 // computeReferenceDelay needs at least one of p.delays. The worst node is no reference for itself, which matters if few have traffic.
@@ -250,8 +270,8 @@ func (p *Prober) advanceProbeSession(now time.Duration, suspect *target, isReque
 		current.evaluateRound(now, suspect)
 	}
 	if current.verdict != previousVerdict || now-current.reportedAt >= signalWindow/2 {
-		// Peers that have not asked hear only of a complaint and of its withdrawal.
-		isOfInterest := isRequested || max(current.verdict, previousVerdict) >= Late
+		// Peers that have not asked hear only of a complaint and of its withdrawal. Only the references hear a passive gateway.
+		isOfInterest := !p.IsPassive && (isRequested || max(current.verdict, previousVerdict) >= Late)
 		current.reportedAt, current.peers = now, current.peers[:0]
 		for _, peerID := range listPeers(suspect.id) {
 			if peer := p.targets[peerID]; peer != nil {

@@ -127,18 +127,19 @@ func (n *Node) listSuspectedNodeIDs() (nodeIDs []uint64) {
 }
 
 // handleProbe answers on the connection's reader, so that the round trip includes no request queue. Only an
-// observer's verdicts count, because the majority is one of the observers.
+// observer's verdicts are votes, because the majority is one of the observers.
 func (n *Node) handleProbe(call *transport.Call, probe *wire.StorageProbe) {
 	call.Reply(&wire.StorageProbeResponse{})
 	zone, isObserver := n.gateways.findObserverZone(probe.GatewayId)
-	if !isObserver {
-		return
-	}
 	now := n.scope.GetUptime()
 	n.health.mutex.Lock()
 	defer n.health.mutex.Unlock()
 	for _, verdict := range probe.Verdicts {
-		n.health.monitor.RecordVerdict(now, probe.GatewayId, zone, verdict.NodeId, verdict.Verdict)
+		if isObserver {
+			n.health.monitor.RecordVerdict(now, probe.GatewayId, zone, verdict.NodeId, verdict.Verdict)
+		} else {
+			n.health.monitor.RecordPassiveVerdict(now, verdict.NodeId, verdict.Verdict)
+		}
 	}
 }
 

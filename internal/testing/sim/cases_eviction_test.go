@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/health"
 	"github.com/kiwave/kvgate/internal/node"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -163,6 +164,37 @@ func TestSampleOfALargeFleetEvictsANode(t *testing.T) {
 			t.Errorf("leader=%s, expected another node", leaderName)
 		}
 	}, disableController)
+}
+
+func TestGatewayOutsideTheSampleAlertsIdleObservers(t *testing.T) {
+	t.Parallel()
+	for faultName, injectFault := range map[string]func(s *scenario){
+		"unreachable": func(s *scenario) { s.Partition([]string{"s0"}, s.GatewayNames()) },
+		"late": func(s *scenario) {
+			for _, name := range s.GatewayNames() {
+				s.Network.SetLinkLatency("s0", name, 150*time.Millisecond, 0)
+			}
+		},
+	} {
+		t.Run(faultName, func(t *testing.T) {
+			runScenario(t, sim.Options{GatewayCount: 45}, func(t *testing.T, s *scenario) {
+				zoneByAddress, names := map[string]string{}, s.GatewayNames()
+				for index, name := range names {
+					zoneByAddress[sim.GetAddress(name)] = fmt.Sprint(index % sim.ZoneCount)
+				}
+				observers := health.SelectObservers(zoneByAddress)
+				passiveName := names[slices.IndexFunc(names, func(name string) bool { return observers[sim.GetAddress(name)] == "" })]
+				s.TransferLeadership(1, "s0")
+				time.Sleep(10 * time.Second)
+				injectFault(s)
+				s.startLoop(100*time.Millisecond, func() { s.checkRead(passiveName, 0) })
+				time.Sleep(2 * evictionTimeout)
+				if leaderName := s.FindLeader(1); leaderName == "s0" {
+					t.Errorf("leader=%s, expected another node", leaderName)
+				}
+			}, disableController)
+		})
+	}
 }
 
 // The node still answers heartbeats, but none of its Raft messages arrives, so it cannot transfer a shard.
