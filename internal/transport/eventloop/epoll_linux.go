@@ -13,6 +13,8 @@ import (
 type epollInstance struct {
 	file *os.File
 	raw  syscall.RawConn
+	// descriptor is that of file. Unlike raw it does not keep the file open.
+	descriptor int
 }
 
 // newEpollInstance adds the instance to the runtime's poller if isAwaited is set.
@@ -25,19 +27,19 @@ func newEpollInstance(isAwaited bool) (epollInstance, error) {
 	if err := unix.SetNonblock(descriptor, isAwaited); err != nil {
 		return epollInstance{}, errors.Join(os.NewSyscallError("fcntl", err), unix.Close(descriptor))
 	}
-	instance := epollInstance{file: os.NewFile(uintptr(descriptor), "epoll")}
+	instance := epollInstance{file: os.NewFile(uintptr(descriptor), "epoll"), descriptor: descriptor}
 	instance.raw, _ = instance.file.SyscallConn() // It fails only for a nil file.
 	return instance, nil
 }
 
 // controlDescriptor adds, modifies or deletes a descriptor. Adding or modifying it causes an event if it is ready.
+// The instance must stay open during the call.
 func (e epollInstance) controlDescriptor(operation, descriptor int, events uint32) error {
-	var errno syscall.Errno
-	if err := e.raw.Control(func(instance uintptr) {
-		event := unix.EpollEvent{Events: events, Fd: int32(descriptor)}
-		_, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_CTL, instance, uintptr(operation), uintptr(descriptor), uintptr(unsafe.Pointer(&event)), 0, 0)
-	}); err != nil || errno == 0 {
-		return err
+	event := unix.EpollEvent{Events: events, Fd: int32(descriptor)}
+	_, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(e.descriptor), uintptr(operation), uintptr(descriptor),
+		uintptr(unsafe.Pointer(&event)), 0, 0)
+	if errno == 0 {
+		return nil
 	}
 	return os.NewSyscallError("epoll_ctl", errno)
 }

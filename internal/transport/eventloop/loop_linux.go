@@ -19,7 +19,7 @@ const (
 // loop is a goroutine that handles batches.
 type loop struct {
 	poller *poller
-	// appointed passes the loop the notifier on which it must wait.
+	// appointed passes an idle loop the notifier on which it must wait.
 	appointed chan epollInstance
 
 	events     [maxEventCount]unix.EpollEvent

@@ -15,14 +15,18 @@ import (
 // that the connections' instance has events. So a waiting loop holds no thread, and no packet wakes a thread while
 // every loop is busy. The waiter passes its role to the standby by arming the other notifier, which unlike a channel
 // wakes no thread either.
+//
+// The descriptors are open while the poller has a connection. So controlDescriptor requires an open Conn, or mutex
+// and !isClosed.
 type poller struct {
 	group      *Group
 	instance   epollInstance
-	descriptor int
 	yielder    yielder
 
 	mutex       sync.Mutex
-	connections map[int32]*Conn
+	// connections is indexed by descriptor, and has connectionCount elements that are not nil.
+	connections []*Conn
+	connectionCount int
 	loopCount   int
 	// waiterNotifier is armed while hasWaiter is set, and standbyNotifier is not armed.
 	waiterNotifier, standbyNotifier epollInstance
@@ -35,7 +39,7 @@ type poller struct {
 }
 
 func newPoller(group *Group) (_ *poller, err error) {
-	p := &poller{group: group, connections: map[int32]*Conn{}, loopCount: 1}
+	p := &poller{group: group, loopCount: 1}
 	if p.lagMeter.marker, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
 	}
@@ -51,12 +55,11 @@ func (p *poller) openInstances() (err error) {
 	if p.instance, err = newEpollInstance(false); err != nil {
 		return err
 	}
-	p.descriptor = int(p.instance.file.Fd())
 	for _, notifier := range []*epollInstance{&p.waiterNotifier, &p.standbyNotifier} {
 		if *notifier, err = newEpollInstance(true); err != nil {
 			return err
 		}
-		if err := notifier.controlDescriptor(unix.EPOLL_CTL_ADD, p.descriptor, unix.EPOLLONESHOT); err != nil {
+		if err := notifier.controlDescriptor(unix.EPOLL_CTL_ADD, p.instance.descriptor, unix.EPOLLONESHOT); err != nil {
 			return err
 		}
 	}
@@ -77,10 +80,13 @@ func (g *Group) addConnection(descriptor int, conn *Conn) (_ *poller, err error)
 			return nil, err
 		}
 	}
-	g.poller.mutex.Lock()
-	defer g.poller.mutex.Unlock()
-	g.poller.connections[int32(descriptor)] = conn
-	return g.poller, nil
+	p := g.poller
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.connections = append(p.connections, make([]*Conn, max(descriptor+1-len(p.connections), 0))...)
+	p.connections[descriptor] = conn
+	p.connectionCount++
+	return p, nil
 }
 
 // removeConnection ends the poller and its loops after the last connection.
@@ -91,7 +97,9 @@ func (p *poller) removeConnection(descriptor int) {
 	defer p.group.pollerMutex.Unlock()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if delete(p.connections, int32(descriptor)); len(p.connections) > 0 {
+	p.connections[descriptor] = nil
+	p.connectionCount--
+	if p.connectionCount > 0 {
 		return
 	}
 	p.group.poller, p.isClosed = nil, true
@@ -120,6 +128,7 @@ func (p *poller) takeEvents(l *loop, events []unix.EpollEvent, isWaiter bool) {
 		}
 	}
 	p.hasWaiter = p.hasWaiter && !isWaiter
+	// A closed poller has no connection that could be ready.
 	if len(l.ready) == 0 {
 		return
 	}
@@ -156,26 +165,28 @@ func (p *poller) appointWaiterLocked() {
 
 func (p *poller) armNotifierLocked() epollInstance {
 	p.hasWaiter = true
-	// Modifying allocates nothing in the kernel, so it fails only once the poller is closed.
-	_ = p.waiterNotifier.controlDescriptor(unix.EPOLL_CTL_MOD, p.descriptor, unix.EPOLLIN|unix.EPOLLONESHOT)
+	// Modifying allocates nothing in the kernel, so it cannot fail.
+	_ = p.waiterNotifier.controlDescriptor(unix.EPOLL_CTL_MOD, p.instance.descriptor, unix.EPOLLIN|unix.EPOLLONESHOT)
 	return p.waiterNotifier
 }
 
 // acquireNotifier blocks until the idle loop l is the waiter or the standby. It returns false once the poller is closed.
 func (p *poller) acquireNotifier(l *loop) (notifier epollInstance, isOpen bool) {
 	p.mutex.Lock()
-	switch p.lagMeter.lag = 0; {
-	case p.isClosed:
-		close(l.appointed)
+	p.lagMeter.lag = 0
+	isOpen, isIdle := !p.isClosed, false
+	switch {
+	case !isOpen:
 	case !p.hasWaiter:
-		l.appointed <- p.armNotifierLocked()
+		notifier = p.armNotifierLocked()
 	case !p.hasStandby:
-		p.hasStandby = true
-		l.appointed <- p.standbyNotifier
+		p.hasStandby, notifier = true, p.standbyNotifier
 	default:
-		p.idleLoops = append(p.idleLoops, l)
+		p.idleLoops, isIdle = append(p.idleLoops, l), true
 	}
 	p.mutex.Unlock()
-	notifier, isOpen = <-l.appointed
+	if isIdle {
+		notifier, isOpen = <-l.appointed
+	}
 	return notifier, isOpen
 }
