@@ -54,38 +54,50 @@ type SlicePool[Element any] struct {
 	classes [maxBlockShift - minBlockShift + 1]sync.Pool
 }
 
-// A block's elements are zero while it is in its pool.
+// A block's elements and pointers are zero while it is in its pool.
 type block[Element any] struct {
 	elements []Element
+	// pointers is nil until a MessagePool uses the block. It then has the capacity of elements.
+	pointers []*Element
 	pool     *sync.Pool
 	next     blockList
 }
 
 // Allocate returns count zero elements, without spare capacity, that are valid until arena is released.
 func (p *SlicePool[Element]) Allocate(arena *Arena, count int) []Element {
+	if acquired := p.tryAcquireBlock(arena, count); acquired != nil {
+		return acquired.elements[:count:count]
+	}
+	return make([]Element, count)
+}
+
+// tryAcquireBlock returns nil if count elements belong on the heap.
+func (p *SlicePool[Element]) tryAcquireBlock(arena *Arena, count int) *block[Element] {
 	elementBytes := int(unsafe.Sizeof(*new(Element)))
 	if arena == nil || count == 0 || count*elementBytes > 1<<maxBlockShift {
-		return make([]Element, count)
+		return nil
 	}
 	shift := max(bits.Len(uint(count*elementBytes-1)), minBlockShift)
 	return acquireBlock[Element](arena, &p.classes[shift-minBlockShift], count, 1<<shift/elementBytes)
 }
 
-// acquireBlock adds a block of pool to arena, and returns count elements of it. All blocks of pool have capacity.
-func acquireBlock[Element any](arena *Arena, pool *sync.Pool, count, capacity int) []Element {
+// acquireBlock adds a block of pool with count elements to arena. All blocks of pool have capacity.
+func acquireBlock[Element any](arena *Arena, pool *sync.Pool, count, capacity int) *block[Element] {
 	acquired, _ := pool.Get().(*block[Element])
 	if acquired == nil {
 		acquired = &block[Element]{elements: make([]Element, capacity), pool: pool}
 	}
 	acquired.elements = acquired.elements[:count]
 	acquired.next, arena.blocks = arena.blocks, acquired
-	return acquired.elements[:count:count]
+	return acquired
 }
 
 func (b *block[Element]) getLink() *blockList { return &b.next }
 
 func (b *block[Element]) releaseFirst() (rest blockList) {
 	clear(b.elements)
+	clear(b.pointers)
+	b.pointers = b.pointers[:0]
 	rest, b.next = b.next, nil
 	b.pool.Put(b)
 	return rest
@@ -99,7 +111,17 @@ type MessagePool[Message any] struct {
 
 // Allocate returns a list of count zero messages.
 func (p *MessagePool[Message]) Allocate(arena *Arena, count int) []*Message {
-	structs, messages := p.Structs.Allocate(arena, count), p.Pointers.Allocate(arena, count)
+	var structs []Message
+	var messages []*Message
+	if acquired := p.Structs.tryAcquireBlock(arena, count); acquired == nil {
+		structs, messages = make([]Message, count), make([]*Message, count)
+	} else {
+		if acquired.pointers == nil {
+			acquired.pointers = make([]*Message, 0, cap(acquired.elements))
+		}
+		acquired.pointers = acquired.pointers[:count]
+		structs, messages = acquired.elements, acquired.pointers[:count:count]
+	}
 	for index := range structs {
 		messages[index] = &structs[index]
 	}
@@ -123,7 +145,7 @@ func (a *Arena) AllocateResultBytes(sizeBytes int) []byte {
 	if a == nil || classIndex <= 0 || classIndex >= resultClassCount {
 		return BytePool.Allocate(a, sizeBytes)
 	}
-	return acquireBlock[byte](a, &resultClasses[classIndex], sizeBytes, (classIndex+1)<<maxBlockShift)
+	return acquireBlock[byte](a, &resultClasses[classIndex], sizeBytes, (classIndex+1)<<maxBlockShift).elements[:sizeBytes:sizeBytes]
 }
 
 // CopyBytes returns a copy of data that is valid until the arena is released.
