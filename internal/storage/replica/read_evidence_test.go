@@ -26,10 +26,14 @@ func TestTouchIndexBoundsEveryWriteAndIsExactForRecentOnes(t *testing.T) {
 	}
 	var table touchTable
 	writes := []*wire.Operation{{}}
-	for index := uint64(1); index < 4000; index++ {
+	for index := uint64(1); index < 10_000; index++ {
 		write := drawOperation(wire.OpPut, wire.OpDelete, wire.OpIncrement, wire.OpDeleteRange, wire.OpAtomicBatch, wire.OpRedisWrite)
 		writes = append(writes, write)
 		table.recordEntries([]*raftpb.Entry{newCommandEntry(index, write, drawOperation(wire.OpGet, wire.OpScan))})
+		// Some generations end without a lookup.
+		if index > 4000 && index%1300 > 50 {
+			continue
+		}
 
 		read, expected := drawOperation(wire.OpGet, wire.OpScan, wire.OpRedisRead), index
 		for ; expected > 0; expected-- {
@@ -43,7 +47,7 @@ func TestTouchIndexBoundsEveryWriteAndIsExactForRecentOnes(t *testing.T) {
 			t.Fatalf("touch_index=%d for read=%v at index=%d, expected %d", actual, read, index, expected)
 		}
 	}
-	if hashCount := len(table.recent) + len(table.older); hashCount > 2*maxGenerationHashes {
+	if hashCount := table.recent.countHashes() + table.older.countHashes(); hashCount > 2*maxGenerationHashes {
 		t.Errorf("hash_count=%d, expected at most %d", hashCount, 2*maxGenerationHashes)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// maxGenerationHashes bounds a touchTable to about 70 KiB. It remembers the last 500 to 1,000 writes,
+// maxGenerationHashes bounds a touchTable to about 100 KiB. It remembers at least the last 500 writes,
 // which is far more than a shard has in flight.
 const maxGenerationHashes = 1024
 
@@ -22,19 +22,45 @@ type touchTable struct {
 	// footprint is a buffer of recordEntries.
 	footprint wire.CommandFootprint
 
-	mutex sync.RWMutex
-	// Every key counts as touched at baseIndex, and none above lastIndex.
-	baseIndex, lastIndex uint64
-	// recent and older map touch hashes to indexes. olderIndex is at least the highest one in older.
-	recent, older map[uint64]uint64
+	mutex sync.Mutex
+	// Every key counts as touched at baseIndex, and none above lastIndex. Reading lastIndex needs no mutex.
+	baseIndex uint64
+	lastIndex atomic.Uint64
+	// olderIndex is at least the highest index in older.
+	recent, older touchGeneration
 	olderIndex    uint64
+}
+
+// touchGeneration maps touch hashes to log indexes. Most reads ask for no hash, so only a lookup builds the map.
+type touchGeneration struct {
+	indexByHash map[uint64]uint64
+	// appended is more recent than indexByHash.
+	appended []touch
+}
+
+type touch struct{ hash, index uint64 }
+
+func (g *touchGeneration) countHashes() int { return len(g.indexByHash) + len(g.appended) }
+
+func (g *touchGeneration) updateMap() map[uint64]uint64 {
+	if g.indexByHash == nil {
+		g.indexByHash = map[uint64]uint64{}
+	}
+	// An entry that replaces a truncated one may lower an index, since the log no longer has the higher one.
+	for _, added := range g.appended {
+		g.indexByHash[added.hash] = added.index
+	}
+	g.appended = g.appended[:0]
+	return g.indexByHash
 }
 
 // reset forgets the keys of a log that ends at lastIndex.
 func (t *touchTable) reset(lastIndex uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.baseIndex, t.lastIndex, t.recent, t.older, t.olderIndex = lastIndex, lastIndex, nil, nil, 0
+	t.baseIndex = lastIndex
+	t.lastIndex.Store(lastIndex)
+	t.recent, t.older, t.olderIndex = touchGeneration{}, touchGeneration{}, 0
 	t.timeMs.Store(0)
 }
 
@@ -42,7 +68,8 @@ func (t *touchTable) reset(lastIndex uint64) {
 func (t *touchTable) touchAll(index uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.baseIndex, t.lastIndex = max(t.baseIndex, index), max(t.lastIndex, index)
+	t.baseIndex = max(t.baseIndex, index)
+	t.lastIndex.Store(max(t.lastIndex.Load(), index))
 }
 
 func (t *touchTable) recordEntries(entries []*raftpb.Entry) {
@@ -72,31 +99,28 @@ func (t *touchTable) recordCommand(entry *raftpb.Entry) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(t.recent)+len(t.footprint.Hashes) > maxGenerationHashes {
-		clear(t.older)
+	if t.recent.countHashes()+len(t.footprint.Hashes) > maxGenerationHashes {
+		clear(t.older.indexByHash)
+		t.older.appended = t.older.appended[:0]
 		t.baseIndex = max(t.baseIndex, t.olderIndex)
-		t.recent, t.older, t.olderIndex = t.older, t.recent, t.lastIndex
+		t.recent, t.older, t.olderIndex = t.older, t.recent, t.lastIndex.Load()
 	}
-	if t.recent == nil {
-		t.recent = map[uint64]uint64{}
-	}
-	// An entry that replaces a truncated one may lower an index, since the log no longer has the higher one.
 	for _, hash := range t.footprint.Hashes {
-		t.recent[hash] = index
+		t.recent.appended = append(t.recent.appended, touch{hash, index})
 	}
-	t.lastIndex = max(t.lastIndex, index)
+	t.lastIndex.Store(max(t.lastIndex.Load(), index))
 }
 
 // findTouchIndex returns the bound for the keys of hashes, or for every key if there are none.
 func (t *touchTable) findTouchIndex(hashes []uint64) uint64 {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
 	if len(hashes) == 0 {
-		return t.lastIndex
+		return t.lastIndex.Load()
 	}
-	index := t.baseIndex
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	index, recent, older := t.baseIndex, t.recent.updateMap(), t.older.updateMap()
 	for _, hash := range hashes {
-		index = max(index, t.recent[hash], t.older[hash])
+		index = max(index, recent[hash], older[hash])
 	}
 	return index
 }
