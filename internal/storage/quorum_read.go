@@ -9,15 +9,13 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-var evidencePool wire.MessagePool[wire.ReadEvidence]
-
 // collectEvidence returns the answer to query, or nil if that is malformed. It does not block.
 func (n *Node) collectEvidence(arena *wire.Arena, query *wire.ReadQuery) []*wire.ReadEvidence {
 	if len(query.TouchHashCounts) != len(query.ShardIds) || len(query.ShardIds) > wire.MaxBatchOperations {
 		return nil
 	}
 	table, clock, hashes := n.replicas.GetTable(), n.peers.ReadClock(), query.TouchHashes
-	evidence := evidencePool.Allocate(arena, len(query.ShardIds))
+	evidence := wire.EvidencePool.Allocate(arena, len(query.ShardIds))
 	for index, shardID := range query.ShardIds {
 		count := int(query.TouchHashCounts[index])
 		if count > len(hashes) {

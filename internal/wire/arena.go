@@ -128,12 +128,13 @@ func (p *MessagePool[Message]) Allocate(arena *Arena, count int) []*Message {
 	return messages
 }
 
-// The pools of the types that a request has one of per call.
+// The pools of the types that a request has one of per call or per shard.
 var (
 	BytePool      SlicePool[byte]
 	OperationPool MessagePool[Operation]
 	ResultPool    MessagePool[Result]
 	ItemPool      MessagePool[Item]
+	EvidencePool  MessagePool[ReadEvidence]
 )
 
 var resultClasses [resultClassCount]sync.Pool

@@ -38,6 +38,8 @@ const (
 	tagOptionsOperations      = 9<<3 | bytesType
 	tagResponseResults        = 1<<3 | bytesType
 	tagResponseFailure        = 2<<3 | bytesType
+	tagResponseLoad           = 3<<3 | bytesType
+	tagResponseReadEvidence   = 50<<3 | bytesType
 	tagResultCode             = 1<<3 | varintType
 	tagResultValue            = 2<<3 | bytesType
 	tagResultVersion          = 3<<3 | varintType
@@ -119,8 +121,17 @@ func (a *Arena) decodeRequest(request *Request, payload []byte, isFromClient boo
 	return request, nil
 }
 
-// decodeOperation accepts up to maxNested nested operations; 0 means that operation is nested.
+// decodeOperation fills an empty operation. It accepts up to maxNested nested operations; 0 means that operation is nested.
 func decodeOperation(operation *Operation, data []byte, maxNested, unknownLimitBytes int) error {
+	// Nearly every operation starts with these three fields, and a get has no other.
+	if len(data) >= 2 && uint64(data[0]) == tagOperationType && data[1] < 0x80 {
+		operation.Type = OperationType(data[1])
+		operation.PartitionKey, data = cutShortField(data[2:], tagOperationPartitionKey)
+		operation.SortKey, data = cutShortField(data, tagOperationSortKey)
+		if len(data) == 0 {
+			return nil
+		}
+	}
 	reader := fieldReader{data: data}
 	for reader.next() {
 		switch reader.tag {
@@ -176,7 +187,7 @@ func allocateRepeated[Message any](arena *Arena, pool *MessagePool[Message], dat
 	reader := fieldReader{data: data}
 	for reader.next() {
 		if reader.tag == tag {
-			if count++; count > maxCount {
+			if count += 1 + reader.skipShortFields(tag); count > maxCount {
 				return nil, ErrTooManyOperations
 			}
 		}

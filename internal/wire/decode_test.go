@@ -76,9 +76,11 @@ func FuzzDecodeRequest(f *testing.F) {
 func FuzzDecodeResponse(f *testing.F) {
 	atomicResult := &Result{Detail: &ResultDetail{Results: []*Result{{Version: 1}, NewFailure(CodeConditionFailed, "no")}}}
 	payload := encodeMessage(f, &Response{
-		Load:    &Load{OutstandingCalls: 3, QueueDelayUs: 400},
-		Failure: NewRefusal(CodeOverloaded, 1e9, "busy"),
+		Load:         &Load{OutstandingCalls: 3, QueueDelayUs: 400},
+		Failure:      NewRefusal(CodeOverloaded, 1e9, "busy"),
+		ReadEvidence: []*ReadEvidence{{ReplicaId: 1, Term: 2}, {}, {DataIndex: 1 << 40}},
 		Results: []*Result{
+			{Value: make([]byte, 200), Version: 1, ExpiresAtMs: 2},
 			{Value: []byte("value"), Version: 1 << 40},
 			{Code: CodeNotLeader, Detail: &ResultDetail{Leader: &ShardLeader{ShardId: 1, Term: 2, NodeId: 3}}},
 			{Detail: &ResultDetail{Items: []*Item{{SortKey: []byte("a"), Version: 2}, {}}, ResumeAfter: []byte{}}},
@@ -94,6 +96,22 @@ func FuzzDecodeResponse(f *testing.F) {
 			requireSameDecoding(t, payload, response, &Response{})
 		}
 	})
+}
+
+func TestFieldsOfEveryLengthEncodingAreDecoded(t *testing.T) {
+	request, response := &Request{}, &Response{}
+	for _, size := range []int{0, 1, 120, 126, 127, 128, 129, 255, 256, 1<<14 - 8, 1<<14 - 1, 1 << 14, 1<<14 + 1, 1} {
+		field := bytes.Repeat([]byte{0xff}, size)
+		request.Operations = append(request.Operations,
+			&Operation{Type: OpGet, PartitionKey: field, SortKey: field}, &Operation{Type: OpPut, SortKey: field, Value: field})
+		response.Results = append(response.Results, &Result{Value: field, Version: 1 << (size % 64)}, &Result{Value: field})
+	}
+	if decoded, err := DecodeRequest(encodeMessage(t, request)); err != nil || !decoded.EqualVT(request) {
+		t.Errorf("error=%v, or the decoded request differs", err)
+	}
+	if decoded, err := DecodeResponse(encodeMessage(t, response)); err != nil || !decoded.EqualVT(response) {
+		t.Errorf("error=%v, or the decoded response differs", err)
+	}
 }
 
 func TestDecodeRequestEnforcesLimits(t *testing.T) {

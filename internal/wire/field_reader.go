@@ -42,6 +42,32 @@ func (r *fieldReader) next() bool {
 	return r.readAnyField()
 }
 
+// cutShortField returns the content of the first field of data and what follows it, if that field is length-delimited, has
+// the one-byte tag, and has a length below 16 KiB. Otherwise content is nil. It is small enough to be inlined.
+func cutShortField(data []byte, tag uint64) (content, rest []byte) {
+	if len(data) < 3 || uint64(data[0]) != tag {
+		return nil, data
+	}
+	start, end := 2, 2+int(data[1])
+	if data[1] >= 0x80 {
+		start, end = 3, end-0x7f+int(data[2])<<7
+	}
+	if end > len(data) || data[start-1] >= 0x80 {
+		return nil, data
+	}
+	return data[start:end:end], data[end:]
+}
+
+// skipShortFields advances over the following fields that cutShortField accepts, and returns their number.
+func (r *fieldReader) skipShortFields(tag uint64) (count int) {
+	content, rest := cutShortField(r.data[r.end:], tag)
+	for ; content != nil; count++ {
+		content, rest = cutShortField(rest, tag)
+	}
+	r.end = len(r.data) - len(rest)
+	return count
+}
+
 // getBytes returns the content of a length-delimited field.
 func (r *fieldReader) getBytes() []byte { return r.data[r.contentStart:r.end:r.end] }
 
