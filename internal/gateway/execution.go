@@ -106,7 +106,12 @@ func (e *execution) prepareTaskLocked(now time.Time, index int, operation *wire.
 		e.prepareLookupLocked(now, index)
 		return
 	}
-	task.hash = operation.RoutingHash(e.request.ShardKey)
+	// A task's hash is MetadataHash until it is routed.
+	if previous := &e.tasks[max(index-1, 0)]; previous.hash != wire.MetadataHash && operation.HasSameRoute(previous.operation) {
+		task.hash = previous.hash
+	} else {
+		task.hash = operation.RoutingHash(e.request.ShardKey)
+	}
 	if len(operation.RequestId) == 0 && operation.IsWrite() {
 		operation.RequestId = e.gateway.clock.NewRequestID(now, wire.HashKey(operation.PartitionKey))
 	}

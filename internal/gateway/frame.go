@@ -47,15 +47,16 @@ func (e *execution) sendAssignmentsLocked(now time.Time, view *view, assignments
 	for nodeIndex := range view.nodes {
 		offsets[nodeIndex+1] += offsets[nodeIndex]
 	}
-	var scratch wire.Arena
-	defer scratch.Release()
-	operations := wire.OperationPool.Pointers.Allocate(&scratch, len(assignments))
+	scratch := acquireRequestScratch()
+	defer scratch.release()
+	operations := wire.OperationPool.Pointers.Allocate(&scratch.arena, len(assignments))
 	for _, assignment := range assignments {
 		offset := offsets[assignment.nodeIndex]
 		taskIndexes[offset], operations[offset] = assignment.taskIndex, e.tasks[assignment.taskIndex].operation
 		offsets[assignment.nodeIndex]++
 	}
-	request := e.newStorageRequest(now, view.clusterID)
+	request := &scratch.request
+	e.initializeStorageRequest(now, request, view.clusterID)
 	start := 0
 	for nodeIndex, node := range view.nodes {
 		// Only the parts of fanned-out lookups can overflow one frame.
@@ -80,8 +81,8 @@ func countFittingOperations(operations []*wire.Operation) int {
 	return len(operations)
 }
 
-func (e *execution) newStorageRequest(now time.Time, clusterID uint64) *wire.Request {
-	request := &wire.Request{
+func (e *execution) initializeStorageRequest(now time.Time, request *wire.Request, clusterID uint64) {
+	*request = wire.Request{
 		ClusterId:     clusterID,
 		CredentialId:  e.request.CredentialId,
 		NamespaceId:   e.namespace.Id,
@@ -94,7 +95,6 @@ func (e *execution) newStorageRequest(now time.Time, clusterID uint64) *wire.Req
 	e.describeAction(request)
 	remaining := e.deadline.Sub(now)
 	request.SetTimeout(remaining - min(remaining/10, maxTimeoutMargin))
-	return request
 }
 
 func (e *execution) sendFrameLocked(now time.Time, node *storageNode, request *wire.Request, taskIndexes []int32) {
@@ -147,22 +147,23 @@ func (e *execution) abandonSendLocked(task *task) {
 	}
 }
 
-// decodeResponse takes the arguments of a frame's callback. The response has its own arena, which the caller must
-// release, after the request's arena has adopted it if a result stays in use.
-func (e *execution) decodeResponse(node *storageNode, arena *wire.Arena, payload []byte, err error) (*wire.Response, error) {
+// decodeResponse takes the arguments of a frame's callback. If a result stays in use, the request's arena
+// must adopt that of scratch.
+func (e *execution) decodeResponse(node *storageNode, scratch *responseScratch, payload []byte, err error) (*wire.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	arena := &scratch.arena
 	if e.resources.arena == nil {
 		arena = nil
 	}
-	return arena.DecodeRelayedResponse(node.channel.RetainPayload(arena, payload))
+	return arena.DecodeRelayedResponseInto(&scratch.buffer, node.channel.RetainPayload(arena, payload))
 }
 
 func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
-	arena := &wire.Arena{}
-	defer arena.Release()
-	response, err := e.decodeResponse(frame.node, arena, payload, err)
+	scratch := acquireResponseScratch()
+	defer scratch.release()
+	response, err := e.decodeResponse(frame.node, scratch, payload, err)
 	if err == nil && response.Failure == nil && len(response.Results) != len(frame.taskIndexes) {
 		err = fmt.Errorf("response has %d results, expected %d", len(response.Results), len(frame.taskIndexes))
 	}
@@ -182,7 +183,7 @@ func (e *execution) handleResponse(frame *frame, payload []byte, err error) {
 		isRetained, pendingCount := e.retainResponseLocked(now, frame, response, len(payload)+response.MeasureDecodedLists()), e.pendingCount
 		hasParked := e.applyResponseLocked(now, frame, response)
 		if isRetained && e.pendingCount < pendingCount {
-			e.resources.arena.Adopt(arena)
+			e.resources.arena.Adopt(&scratch.arena)
 		}
 		if hasParked {
 			e.dispatchLocked(now)

@@ -144,7 +144,8 @@ func (e *execution) startSnapshotLoad(now time.Time, plan *readPlan, partition *
 	}
 	touchHashes := []uint64{wire.HashTouchedPartition(partition.key)}
 	snapshot := &partitionCacheEntry{partition: partition, shardID: route.ShardID, touchHashes: touchHashes}
-	request := e.newStorageRequest(now, view.clusterID)
+	request := &wire.Request{}
+	e.initializeStorageRequest(now, request, view.clusterID)
 	request.SetTimeout(snapshotTimeout)
 	request.ReservedResponseBytes = maxSnapshotBytes
 	request.Operations = []*wire.Operation{{Type: wire.OpScan, PartitionKey: partition.key, Options: &wire.OperationOptions{Limit: maxSnapshotRows}}}

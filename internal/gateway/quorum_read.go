@@ -83,10 +83,11 @@ func (e *execution) sendPlanLocked(now time.Time, plan *readPlan) {
 	if len(plan.Frames) == 0 {
 		return
 	}
-	var scratch wire.Arena
-	defer scratch.Release()
-	request, query := e.newStorageRequest(now, plan.Cluster.view.clusterID), &wire.ReadQuery{}
-	operations := wire.OperationPool.Pointers.Allocate(&scratch, len(e.tasks))
+	scratch := acquireRequestScratch()
+	defer scratch.release()
+	request, query := &scratch.request, &scratch.query
+	e.initializeStorageRequest(now, request, plan.Cluster.view.clusterID)
+	operations := wire.OperationPool.Pointers.Allocate(&scratch.arena, len(e.tasks))
 	// A large result is late because of its size, and a hedge's copies would only be later. A contended tenant must
 	// reserve it first.
 	if request.ReadQuery = query; e.quorum.hedgeCount > 0 || e.resources.tenant.IsContended(now) {
@@ -160,9 +161,9 @@ func (e *execution) cancelQuorumFramesLocked() {
 }
 
 func (e *execution) handleQuorumResponse(frame *quorumFrame, payload []byte, err error) {
-	arena := &wire.Arena{}
-	defer arena.Release()
-	response, err := e.decodeResponse(frame.node, arena, payload, err)
+	scratch := acquireResponseScratch()
+	defer scratch.release()
+	response, err := e.decodeResponse(frame.node, scratch, payload, err)
 	e.mutex.Lock()
 	now := time.Now()
 	if frame.isInFlight {
@@ -182,7 +183,7 @@ func (e *execution) handleQuorumResponse(frame *quorumFrame, payload []byte, err
 		e.recordCacheReportLocked(response)
 		isRetained, hasReleased := e.recordAnswersLocked(now, frame, response, len(payload))
 		if isRetained {
-			e.resources.arena.Adopt(arena)
+			e.resources.arena.Adopt(&scratch.arena)
 		}
 		if hasReleased {
 			e.dispatchLocked(now)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/gateway/readplan"
+	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -102,22 +103,38 @@ func (e *execution) startQuorumReadsLocked(now time.Time) {
 }
 
 // groupReadsLocked groups by shard the unfinished tasks that isSelected accepts.
-func (e *execution) groupReadsLocked(view *view, isSelected func(*task) bool) (attempts []*readplan.Attempt) {
-	var attempt *readplan.Attempt
+func (e *execution) groupReadsLocked(view *view, isSelected func(*task) bool) []*readplan.Attempt {
+	type shardGroup struct {
+		route     *topology.Route
+		taskCount int
+	}
+	type selectedTask struct{ taskIndex, groupIndex int32 }
+	// The first pass counts on the stack, so that each list on the heap is allocated once.
+	groups, selected, groupIndex := make([]shardGroup, 0, 16), make([]selectedTask, 0, 128), 0
 	for index := range e.tasks {
 		task := &e.tasks[index]
 		if task.state == readplan.TaskFinished || !isSelected(task) {
 			continue
 		}
-		if attempt == nil || task.hash < attempt.Route.First || task.hash > attempt.Route.Last {
+		if len(groups) == 0 || task.hash < groups[groupIndex].route.First || task.hash > groups[groupIndex].route.Last {
 			route := view.table.FindRoute(task.hash)
-			position := slices.IndexFunc(attempts, func(other *readplan.Attempt) bool { return other.Route.ShardID == route.ShardID })
-			if position < 0 {
-				position, attempts = len(attempts), append(attempts, &readplan.Attempt{Route: route})
+			groupIndex = slices.IndexFunc(groups, func(group shardGroup) bool { return group.route.ShardID == route.ShardID })
+			if groupIndex < 0 {
+				groupIndex, groups = len(groups), append(groups, shardGroup{route: route})
 			}
-			attempt = attempts[position]
 		}
-		attempt.TaskIndexes = append(attempt.TaskIndexes, int32(index))
+		groups[groupIndex].taskCount++
+		selected = append(selected, selectedTask{int32(index), int32(groupIndex)})
+	}
+	slab, attempts, taskIndexes := make([]readplan.Attempt, len(groups)), make([]*readplan.Attempt, len(groups)), make([]int32, len(selected))
+	for index, group := range groups {
+		attempts[index] = &slab[index]
+		attempts[index].Route = group.route
+		attempts[index].TaskIndexes, taskIndexes = taskIndexes[:0:group.taskCount], taskIndexes[group.taskCount:]
+	}
+	for _, task := range selected {
+		attempt := attempts[task.groupIndex]
+		attempt.TaskIndexes = append(attempt.TaskIndexes, task.taskIndex)
 	}
 	return attempts
 }

@@ -52,6 +52,8 @@ type Attempt struct {
 	// allAskedAt is when every follower was asked for evidence, or zero.
 	allAskedAt time.Time
 	answers    []Answer
+	// pair is the memory of the first two answers, which are all that most attempts get.
+	pair [2]Answer
 	// awaitedCount counts the replicas that have not answered, and awaitedDataCount those of them that read.
 	awaitedCount, awaitedDataCount int32
 }
@@ -75,6 +77,9 @@ func (part Part) RecordAnswer(answer Answer) (lacksData bool) {
 	}
 	if answer.Evidence.GetDataIndex() == 0 || slices.ContainsFunc(answer.Results, a.needsLeaderPath) {
 		answer.Results = nil
+	}
+	if a.answers == nil {
+		a.answers = a.pair[:0]
 	}
 	a.answers = append(a.answers, answer)
 	return part.HasReads && answer.Results == nil

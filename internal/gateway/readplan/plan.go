@@ -165,8 +165,11 @@ func (p *Plan[C]) findFrame(nodeIndex int32) *Frame {
 	return nil
 }
 
-// usualFrameCount covers a cluster of three nodes, and a request to two shards of any cluster.
-const usualFrameCount = 4
+const (
+	// usualFrameCount covers a cluster of three nodes, and a request to two shards of any cluster.
+	usualFrameCount = 4
+	usualPartCount  = 4
+)
 
 func (p *Plan[C]) addPart(nodeIndex int32, attempt *Attempt, hasReads bool) {
 	frame := p.findFrame(nodeIndex)
@@ -174,7 +177,7 @@ func (p *Plan[C]) addPart(nodeIndex int32, attempt *Attempt, hasReads bool) {
 		if p.Frames == nil {
 			p.Frames = make([]Frame, 0, usualFrameCount)
 		}
-		p.Frames = append(p.Frames, Frame{NodeIndex: nodeIndex})
+		p.Frames = append(p.Frames, Frame{NodeIndex: nodeIndex, Parts: make([]Part, 0, usualPartCount)})
 		frame = &p.Frames[len(p.Frames)-1]
 	}
 	frame.Parts = append(frame.Parts, Part{attempt, hasReads})
