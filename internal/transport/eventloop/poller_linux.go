@@ -19,15 +19,15 @@ import (
 // The descriptors are open while the poller has a connection. So controlDescriptor requires an open Conn, or mutex
 // and !isClosed.
 type poller struct {
-	group      *Group
-	instance   epollInstance
-	yielder    yielder
+	group    *Group
+	instance epollInstance
+	yielder  yielder
 
-	mutex       sync.Mutex
+	mutex sync.Mutex
 	// connections is indexed by descriptor, and has connectionCount elements that are not nil.
-	connections []*Conn
+	connections     []*Conn
 	connectionCount int
-	loopCount   int
+	loopCount       int
 	// waiterNotifier is armed while hasWaiter is set, and standbyNotifier is not armed.
 	waiterNotifier, standbyNotifier epollInstance
 	// hasWaiter means that a loop waits on waiterNotifier, or is about to. It is false only while every loop is busy.
