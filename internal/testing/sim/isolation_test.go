@@ -36,8 +36,6 @@ type isolationFixture struct {
 }
 
 func startIsolationFixture(t *testing.T) *isolationFixture {
-	// Reads that wait for a modelled CPU outlast the cluster.
-	t.Cleanup(func() { time.Sleep(time.Second) })
 	costs := simnet.Costs{Call: 20 * time.Microsecond, Kilobyte: time.Microsecond}
 	cluster := sim.Start(t, sim.Options{
 		Seed: 1, GatewayCount: 1, ShardCount: 3, NetworkLatency: 250 * time.Microsecond, LogOutput: io.Discard,

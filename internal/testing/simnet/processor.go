@@ -77,7 +77,7 @@ func (p *Processor) wrapConn(conn net.Conn, err error) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &processorConn{Conn: conn, processor: p}, nil
+	return &processorConn{Conn: conn, processor: p, closed: make(chan struct{})}, nil
 }
 
 type processorListener struct {
@@ -93,6 +93,9 @@ func (l processorListener) Accept() (net.Conn, error) {
 type processorConn struct {
 	net.Conn
 	processor *Processor
+	// closed ends the wait of a Read, which would otherwise outlast its connection's owner.
+	closed    chan struct{}
+	closeOnce sync.Once
 	// receivedAt estimates the arrival of the last Read's data. waitedFrom and waitedUntil span its wait for the CPU.
 	receivedAt, waitedFrom, waitedUntil time.Time
 }
@@ -107,7 +110,13 @@ func (c *processorConn) Read(buffer []byte) (int, error) {
 		// The data arrived while the previous Read waited.
 		c.receivedAt = now.Add(-now.Sub(c.waitedFrom) / 2)
 	}
-	time.Sleep(c.processor.chargeCall(size))
+	timer := time.NewTimer(c.processor.chargeCall(size))
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-c.closed:
+		return 0, net.ErrClosed
+	}
 	c.waitedFrom, c.waitedUntil = now, time.Now()
 	return size, err
 }
@@ -115,6 +124,11 @@ func (c *processorConn) Read(buffer []byte) (int, error) {
 func (c *processorConn) Write(data []byte) (int, error) {
 	c.processor.chargeCall(len(data))
 	return c.Conn.Write(data)
+}
+
+func (c *processorConn) Close() error {
+	c.closeOnce.Do(func() { close(c.closed) })
+	return c.Conn.Close()
 }
 
 // ReceivedAt returns when the data of the last Read arrived, as a kernel's timestamp does.
