@@ -35,10 +35,10 @@ linters:
         wire-only:
           files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/cachelog/**", "**/internal/httpapi/**", "**/internal/redis/resp/**", "**/internal/redis/rediscmd/**", "**/internal/redis/resp3/**", "**/internal/redis/scriptrun/**", "**/internal/health/**", "**/internal/quota/**", "!$test"]
           list-mode: lax
-          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/admission, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/redis/rediscmd, github.com/kiwave/kvgate/internal/redis/resend, github.com/kiwave/kvgate/internal/redis/redisscript, github.com/kiwave/kvgate/internal/redis/resp3, github.com/kiwave/kvgate/internal/redis/scriptrun, github.com/kiwave/kvgate/internal/quota, github.com/kiwave/kvgate/internal/monotonic, github.com/kiwave/kvgate/internal/transport/eventloop]
+          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/admission, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/redis/rediscmd, github.com/kiwave/kvgate/internal/redis/resend, github.com/kiwave/kvgate/internal/redis/redisscript, github.com/kiwave/kvgate/internal/redis/resp3, github.com/kiwave/kvgate/internal/redis/scriptrun, github.com/kiwave/kvgate/internal/quota, github.com/kiwave/kvgate/internal/jitter, github.com/kiwave/kvgate/internal/monotonic, github.com/kiwave/kvgate/internal/transport/eventloop]
           deny:
             - pkg: github.com/kiwave/kvgate
-              desc: this package imports only wire, admission, connlimit, fdlimit, rediscmd, redisscript, resp3, scriptrun, quota, monotonic and eventloop
+              desc: this package imports only wire, admission, connlimit, fdlimit, rediscmd, redisscript, resp3, scriptrun, quota, jitter, monotonic and eventloop
         kv:
           files: ["**/internal/kv/*.go", "!$test"]
           list-mode: lax
@@ -62,6 +62,8 @@ linters:
             - github.com/kiwave/kvgate/internal/admission
             - github.com/kiwave/kvgate/internal/balancer
             - github.com/kiwave/kvgate/internal/batchorder
+            - github.com/kiwave/kvgate/internal/contexttime
+            - github.com/kiwave/kvgate/internal/jitter
             - github.com/kiwave/kvgate/internal/monotonic
             - github.com/kiwave/kvgate/internal/schedulerdelay
             - github.com/kiwave/kvgate/internal/seeds
@@ -77,6 +79,7 @@ linters:
             - github.com/kiwave/kvgate/internal/balancer
             - github.com/kiwave/kvgate/internal/batchorder
             - github.com/kiwave/kvgate/internal/contexttime
+            - github.com/kiwave/kvgate/internal/jitter
             - github.com/kiwave/kvgate/internal/cachelog
             - github.com/kiwave/kvgate/internal/gateway/
             - github.com/kiwave/kvgate/internal/redis/rediscmd
@@ -106,6 +109,7 @@ linters:
           files: ["**/internal/backup/**", "!$test"]
           list-mode: lax
           allow:
+            - github.com/kiwave/kvgate/internal/atomicfile
             - github.com/kiwave/kvgate/internal/backup
             - github.com/kiwave/kvgate/internal/adminclient
             - github.com/kiwave/kvgate/internal/contexttime

@@ -215,7 +215,7 @@ func (c *Client) Atomic(ctx context.Context, partition string, batch *AtomicBatc
 	}
 	call := acquireCall()
 	defer call.release()
-	ensureOptions(&call.operation).Operations = batch.list.operations
+	call.operation.EnsureOptions().Operations = batch.list.operations
 	result, err := c.executeCall(ctx, call, setWrite(&call.operation, wire.OpAtomicBatch, Key{Partition: partition}, options))
 	if err != nil {
 		return nil, err

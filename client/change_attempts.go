@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/balancer"
+	"github.com/kiwave/kvgate/internal/contexttime"
+	"github.com/kiwave/kvgate/internal/jitter"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -77,7 +79,7 @@ func (c *Client) executeChangeRead(ctx context.Context, request *wire.ReadChange
 		if errors.Is(err, context.DeadlineExceeded) || failure.Code == wire.CodeDeadlineExceeded {
 			timeout = min(2*timeout, wire.MaxTimeout)
 		}
-		sleepWithJitter(ctx, pause)
+		contexttime.Sleep(ctx, jitter.Lengthen(pause))
 	}
 	return &wire.ReadChangesResponse{Failure: failure}, ctx.Err()
 }

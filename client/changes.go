@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/contexttime"
+	"github.com/kiwave/kvgate/internal/jitter"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -133,7 +135,7 @@ func (c *Client) FollowChanges(ctx context.Context, cursor ChangeCursor, options
 				yield(ChangePage{}, err)
 				return
 			default:
-				sleepWithJitter(ctx, max(failure.RetryAfter, maxFailoverBackoff))
+				contexttime.Sleep(ctx, jitter.Lengthen(max(failure.RetryAfter, maxFailoverBackoff)))
 			}
 		}
 	}

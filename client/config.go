@@ -57,7 +57,8 @@ type Config struct {
 	// MaxConnectionRequests caps the frames sent on one connection. The default is 100,000.
 	MaxConnectionRequests int
 	// DisableDiscovery sends every request to Seeds, for gateways that are reachable only through
-	// a proxy.
+	// a proxy. It is off by default because the client then neither learns of new gateways nor balances over
+	// those behind the proxy. See journal/gateway-list.md.
 	DisableDiscovery bool
 }
 

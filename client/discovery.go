@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/contexttime"
+	"github.com/kiwave/kvgate/internal/jitter"
 	"github.com/kiwave/kvgate/internal/seeds"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -118,7 +120,7 @@ func (d *discovery) fetchFirstList(ctx context.Context) error {
 		if time.Since(startedAt) >= d.openTimeout-listTimeout {
 			d.openTimeout = min(2*d.openTimeout, maxOpenTimeout)
 		}
-		if transport.FindDenial(lastErr) != nil || !sleepWithJitter(ctx, backoff) {
+		if transport.FindDenial(lastErr) != nil || !contexttime.Sleep(ctx, jitter.Lengthen(backoff)) {
 			return lastErr
 		}
 	}
@@ -133,7 +135,7 @@ func (d *discovery) watch(ctx context.Context) {
 			source.close()
 			backoff = minWatchInterval
 		}
-		if !sleepWithJitter(ctx, backoff) {
+		if !contexttime.Sleep(ctx, jitter.Lengthen(backoff)) {
 			return
 		}
 	}
@@ -223,9 +225,9 @@ func (d *discovery) followUntilSilence(ctx context.Context, source *listSource) 
 // followSource polls source until it fails or gets worse. It keeps a source of partial lists for about
 // one poll, so that clients do not dial in a loop while every gateway has lost the storage nodes.
 func (d *discovery) followSource(ctx context.Context, source *listSource) {
-	startedAt, secureDuration := time.Now(), addJitter(maxSecureWatchDuration)
-	for sleepWithJitter(ctx, minWatchInterval) {
-		rank, wait := source.computeRank(), addJitter(watchWait)
+	startedAt, secureDuration := time.Now(), jitter.Lengthen(maxSecureWatchDuration)
+	for contexttime.Sleep(ctx, jitter.Lengthen(minWatchInterval)) {
+		rank, wait := source.computeRank(), jitter.Lengthen(watchWait)
 		list, err := d.fetchList(ctx, source, wait, wait+listTimeout)
 		if err != nil || d.acceptList(source, list, list.Digest != source.list.Digest) != nil || source.computeRank() > rank {
 			return
@@ -319,16 +321,4 @@ func shuffleAddresses(addresses []string) []string {
 	shuffled := slices.Clone(addresses)
 	rand.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
 	return shuffled
-}
-
-// sleepWithJitter returns false if ctx ends first.
-func sleepWithJitter(ctx context.Context, delay time.Duration) bool {
-	timer := time.NewTimer(addJitter(delay))
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -119,7 +119,7 @@ func setPut(operation *wire.Operation, key Key, value []byte, options []WriteOpt
 }
 
 func setIncrement(operation *wire.Operation, key Key, delta int64, options []WriteOption) *wire.Result {
-	ensureOptions(operation).Delta = delta
+	operation.EnsureOptions().Delta = delta
 	return setWrite(operation, wire.OpIncrement, key, options)
 }
 
@@ -156,23 +156,23 @@ func (o WriteOption) applyTo(operation *wire.Operation) *wire.Result {
 			return wire.NewFailure(wire.CodeInvalidArgument, "ttl=%s is not positive", o.ttl)
 		}
 		if ttlMs := uint64((o.ttl-1)/time.Millisecond) + 1; o.kind == optionTTL {
-			ensureOptions(operation).TtlMs = ttlMs
+			operation.EnsureOptions().TtlMs = ttlMs
 		} else {
-			ensureOptions(operation).InitialTtlMs = ttlMs
+			operation.EnsureOptions().InitialTtlMs = ttlMs
 		}
 	case optionIfVersion:
 		if o.version == 0 {
 			return wire.NewFailure(wire.CodeInvalidArgument, "if_version=0 matches no key; use IfAbsent")
 		}
-		ensureOptions(operation).IfVersion = o.version
+		operation.EnsureOptions().IfVersion = o.version
 	case optionIfAbsent:
-		ensureOptions(operation).IfAbsent = true
+		operation.EnsureOptions().IfAbsent = true
 	case optionIfPresent:
-		ensureOptions(operation).IfPresent = true
+		operation.EnsureOptions().IfPresent = true
 	case optionMinimum:
-		ensureOptions(operation).Minimum = new(o.minimum)
+		operation.EnsureOptions().Minimum = new(o.minimum)
 	case optionPurge:
-		ensureOptions(operation).Purge = true
+		operation.EnsureOptions().Purge = true
 	case optionRequestID:
 		if o.requestID == "" {
 			return wire.NewFailure(wire.CodeInvalidArgument, "request_id is empty")
@@ -187,15 +187,8 @@ func setScan(operation *wire.Operation, partition string, options ScanOptions) *
 	if options.Limit < 0 {
 		return wire.NewFailure(wire.CodeInvalidArgument, "limit=%d is negative", options.Limit)
 	}
-	scan := ensureOptions(operation)
+	scan := operation.EnsureOptions()
 	scan.Limit = uint32(min(options.Limit, wire.MaxScanLimit))
 	scan.Reverse, scan.StartKey, scan.EndKey = options.Reverse, viewBytes(options.Start), viewBytes(options.End)
 	return wire.ApplyCursor(operation, options.Cursor)
-}
-
-func ensureOptions(operation *wire.Operation) *wire.OperationOptions {
-	if operation.Options == nil {
-		operation.Options = &wire.OperationOptions{}
-	}
-	return operation.Options
 }

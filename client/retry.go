@@ -3,11 +3,11 @@ package client
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/batchorder"
+	"github.com/kiwave/kvgate/internal/jitter"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -61,7 +61,7 @@ func (e *execution) handleFailureLocked(now time.Time, failed *attempt, err erro
 		e.sendLocked(now, reasonFailover)
 	default:
 		backoff := min(failoverBackoff*time.Duration(e.unsentCount-immediateFailovers), maxFailoverBackoff)
-		sendAt := now.Add(addJitter(backoff))
+		sendAt := now.Add(jitter.Lengthen(backoff))
 		if e.isOutOfTime(sendAt) {
 			// An attempt that the deadline overtakes would turn a write that is known not to be applied into an unknown outcome.
 			sendAt = e.deadline
@@ -167,7 +167,7 @@ func (e *execution) tryScheduleRetryLocked(now time.Time, callCount int, hint ti
 		return false
 	}
 	e.retryCount++
-	e.scheduleLocked(now.Add(min(addJitter(hint), (hint+e.deadline.Sub(now))/2)), reasonRetry)
+	e.scheduleLocked(now.Add(min(jitter.Lengthen(hint), (hint+e.deadline.Sub(now))/2)), reasonRetry)
 	return true
 }
 
@@ -233,9 +233,4 @@ func (e *execution) stopRetryingLocked(state *operationState, cause error) {
 	if state.inFlightCount == 0 {
 		e.finishLocked(state, cause)
 	}
-}
-
-// addJitter returns a random duration from delay to 1.5 times delay.
-func addJitter(delay time.Duration) time.Duration {
-	return delay + rand.N(delay/2+1)
 }

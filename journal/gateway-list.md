@@ -43,3 +43,8 @@ a second with a timeout of 2 s. Before, 1,179 of 9,466 batches failed, from 12 s
 A check per connection would be cheaper than one per request, but a gateway that has not reached any cluster can join a wrong one after the
 check. So each request carries the ID, in a field that storage nodes already checked. The client turns the refusal into a transport error, so it
 fails over without using its retry budget. A gateway of an earlier release ignores the field, and a restarted process has no memory of its cluster.
+
+## Clients without the list
+
+`DisableDiscovery` makes a client use only its seeds. It is for a network in which the gateways' own addresses cannot be reached. It is off by default because such a client learns of no new gateway
+and cannot choose among those behind its proxy. It has no measurement of its own.

@@ -13,6 +13,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/kiwave/kvgate/internal/atomicfile"
 	"github.com/kiwave/kvgate/internal/backup/objectstore"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -108,7 +109,7 @@ func (c *continuation) claimLocation(ctx context.Context, cluster *Cluster, stor
 		NamespaceID: namespace.Id, ShardKey: namespace.ShardKey, WorkerCount: max(c.Worker.Count, 1), versioned: versioned{formatVersion},
 	}
 	existingName, err := findAnyObject(ctx, store)
-	if err == nil && (existingName == "" || objectstore.IsTemporaryName(existingName, continuousHeaderName)) {
+	if err == nil && (existingName == "" || atomicfile.IsTemporaryName(existingName, continuousHeaderName)) {
 		err = createDocument(ctx, store, continuousHeaderName, proposed)
 	}
 	var location *Continuous

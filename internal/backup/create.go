@@ -12,6 +12,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/kiwave/kvgate/internal/atomicfile"
 	"github.com/kiwave/kvgate/internal/backup/objectstore"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -160,7 +161,7 @@ func (c *creation) checkLocation(ctx context.Context) (isStarted bool, err error
 		return false, cmp.Or(startErr, finishErr)
 	case isFinished && (!isStarted || !c.Worker.isSet()):
 		return false, fmt.Errorf("%w: %s already holds a finished backup; choose another location", ErrConflict, location)
-	case !isStarted && !objectstore.IsTemporaryName(existingName, headerName):
+	case !isStarted && !atomicfile.IsTemporaryName(existingName, headerName):
 		return false, fmt.Errorf("%w: %s is not empty: it has %q", ErrConflict, location, existingName)
 	}
 	return isStarted, nil

@@ -21,11 +21,7 @@ func newAppendCommand() *cobra.Command {
   kvgate append audit:7 event/ --ttl 720h < event.json`,
 		Args: expectArguments(2, 3),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			options, err := flags.buildOptions(command)
-			if err != nil {
-				return err
-			}
-			value, err := readValue(arguments[2:], command.InOrStdin())
+			value, options, err := flags.readValueAndOptions(command, arguments[2:])
 			if err != nil {
 				return err
 			}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kiwave/kvgate/internal/atomicfile"
 	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/backup/objectstore"
 	"github.com/kiwave/kvgate/internal/transport"
@@ -144,7 +145,7 @@ func newCreateKeyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			err = objectstore.CreateFile(arguments[0], func(file *os.File) error {
+			err = atomicfile.Create(arguments[0], func(file *os.File) error {
 				_, err := file.Write(key)
 				return err
 			})

@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/atomicfile"
 	"github.com/kiwave/kvgate/internal/backup"
-	"github.com/kiwave/kvgate/internal/backup/objectstore"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -111,21 +111,20 @@ func (f *changesFlags) run(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	store, err := f.dialCluster(command.Context())
-	if err != nil {
-		return err
-	}
-	defer store.Close()
-	ctx, stop := notifyOnTermination(command.Context())
-	defer stop()
-	if cursor, err = f.selectStart(ctx, store, cursor); err != nil {
-		return err
-	}
+	return f.runConnected(command, func(ctx context.Context, store *client.Client) error {
+		start, err := f.selectStart(ctx, store, cursor)
+		if err != nil {
+			return err
+		}
+		return f.printChanges(ctx, command.OutOrStdout(), store, start)
+	})
+}
+
+func (f *changesFlags) printChanges(ctx context.Context, output io.Writer, store *client.Client, cursor client.ChangeCursor) (err error) {
 	var selection client.ChangeOption
 	if f.partition != "" {
 		selection = client.WithPartition(f.partition)
 	}
-	output := command.OutOrStdout()
 	if f.follows || f.cursorPath == "" {
 		for page, err := range store.FollowChanges(ctx, cursor, selection) {
 			if err == nil {
@@ -239,7 +238,7 @@ func (f *changesFlags) saveCursor(cursor client.ChangeCursor) error {
 	if f.cursorPath == "" {
 		return nil
 	}
-	err := objectstore.ReplaceFile(f.cursorPath, func(file *os.File) error { return writeCursor(file, string(cursor)) })
+	err := atomicfile.Replace(f.cursorPath, func(file *os.File) error { return writeCursor(file, string(cursor)) })
 	if err != nil {
 		return fmt.Errorf("save --cursor-file=%q: %w", f.cursorPath, err)
 	}

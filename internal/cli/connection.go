@@ -208,9 +208,9 @@ func (f *clientFlags) dialCluster(ctx context.Context) (*client.Client, error) {
 	return store, err
 }
 
-// runRequest connects and calls request under the timeout. SIGINT cancels the request rather than
-// the process, so that an interrupted write still reports its request ID.
-func (f *clientFlags) runRequest(command *cobra.Command, request func(context.Context, *client.Client) error) error {
+// runConnected connects and calls run. SIGINT cancels its context rather than the process, so that an interrupted
+// write still reports its request ID.
+func (f *clientFlags) runConnected(command *cobra.Command, run func(context.Context, *client.Client) error) error {
 	store, err := f.dialCluster(command.Context())
 	if err != nil {
 		return err
@@ -218,7 +218,14 @@ func (f *clientFlags) runRequest(command *cobra.Command, request func(context.Co
 	defer store.Close()
 	ctx, stop := notifyOnTermination(command.Context())
 	defer stop()
-	ctx, cancel := context.WithTimeout(ctx, f.timeout)
-	defer cancel()
-	return request(ctx, store)
+	return run(ctx, store)
+}
+
+// runRequest is runConnected under the timeout.
+func (f *clientFlags) runRequest(command *cobra.Command, request func(context.Context, *client.Client) error) error {
+	return f.runConnected(command, func(ctx context.Context, store *client.Client) error {
+		ctx, cancel := context.WithTimeout(ctx, f.timeout)
+		defer cancel()
+		return request(ctx, store)
+	})
 }

@@ -13,9 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/kiwave/kvgate/internal/atomicfile"
 	"github.com/kiwave/kvgate/internal/backup"
 	"github.com/kiwave/kvgate/internal/backup/jsonl"
-	"github.com/kiwave/kvgate/internal/backup/objectstore"
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -127,7 +127,7 @@ func exportToFile(path string, export func(io.Writer) error) error {
 		return errors.Join(export(file), file.Close())
 	}
 	if _, err := os.Lstat(path); err != nil {
-		if err := objectstore.CreateFile(path, func(file *os.File) error { return export(file) }); !errors.Is(err, fs.ErrExist) {
+		if err := atomicfile.Create(path, func(file *os.File) error { return export(file) }); !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kiwave/kvgate/internal/atomicfile"
 	"github.com/kiwave/kvgate/internal/backup"
-	"github.com/kiwave/kvgate/internal/backup/objectstore"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -172,7 +172,7 @@ func (f *transferFlags) printLoss(command *cobra.Command, name string, loss back
 			backup.Hex(loss.Cursor.ClusterID), backup.FormatTime(resolvedTime)), alignColumns(rows),
 			"If that cluster returns within a day, 'kvgate changes --cursor-file' lists the lost writes there from this cursor:", cursor)
 		if cursorPath != "" {
-			if err := objectstore.ReplaceFile(cursorPath, func(file *os.File) error { return writeCursor(file, cursor) }); err != nil {
+			if err := atomicfile.Replace(cursorPath, func(file *os.File) error { return writeCursor(file, cursor) }); err != nil {
 				return exitError{err, exitFailure, "The namespace is promoted. Repeat the command to get the cursor."}
 			}
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kiwave/kvgate/internal/admin"
+	"github.com/kiwave/kvgate/internal/atomicfile"
 	"github.com/kiwave/kvgate/internal/backup/objectstore"
 	"github.com/kiwave/kvgate/internal/telemetry"
 	"github.com/kiwave/kvgate/internal/usage"
@@ -128,7 +129,7 @@ func readUsageState(path string) (*wire.UsageState, error) {
 
 // saveUsageState prints the report only once the state is written, and replaces the file only once the report is printed.
 func saveUsageState(path string, state *wire.UsageState, printReport func() error) error {
-	return objectstore.ReplaceFile(path, func(file *os.File) error {
+	return atomicfile.Replace(path, func(file *os.File) error {
 		if err := usage.WriteState(file, state); err != nil {
 			return err
 		}

@@ -110,6 +110,16 @@ func quoteForShell(word string) string {
 	return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
 }
 
+// readValueAndOptions checks the flags before it waits for stdin.
+func (f *writeFlags) readValueAndOptions(command *cobra.Command, arguments []string) ([]byte, []client.WriteOption, error) {
+	options, err := f.buildOptions(command)
+	if err != nil {
+		return nil, nil, err
+	}
+	value, err := readValue(arguments, command.InOrStdin())
+	return value, options, err
+}
+
 func newPutCommand() *cobra.Command {
 	var flags writeFlags
 	command := &cobra.Command{
@@ -121,11 +131,7 @@ func newPutCommand() *cobra.Command {
   kvgate put session:9 lock worker-3 --if-absent --ttl 30s`,
 		Args: expectArguments(2, 3),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			options, err := flags.buildOptions(command)
-			if err != nil {
-				return err
-			}
-			value, err := readValue(arguments[2:], command.InOrStdin())
+			value, options, err := flags.readValueAndOptions(command, arguments[2:])
 			if err != nil {
 				return err
 			}

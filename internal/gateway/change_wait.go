@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/jitter"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -97,7 +98,7 @@ func (r *changeRead) endWait() {
 }
 
 func newWaitRefusal(message string) *wire.Result {
-	return wire.NewRefusal(wire.CodeOverloaded, addJitter(waiterRetryAfter), message)
+	return wire.NewRefusal(wire.CodeOverloaded, jitter.Spread(waiterRetryAfter), message)
 }
 
 // waitAtLeader is waitForChange for one partition. It also ends when the partition has another leader or shard.

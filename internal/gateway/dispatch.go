@@ -2,10 +2,10 @@ package gateway
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/gateway/readplan"
+	"github.com/kiwave/kvgate/internal/jitter"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -142,7 +142,7 @@ func (e *execution) parkUnsentLocked(now time.Time, view *view) {
 		e.retryAt = time.Time{}
 		e.releaseParkedQuotaLocked()
 	} else if e.retryAt.IsZero() {
-		e.retryAt = now.Add(addJitter(computeBackoff(e.retryCount, minRetryBackoff, maxRetryBackoff)))
+		e.retryAt = now.Add(jitter.Spread(computeBackoff(e.retryCount, minRetryBackoff, maxRetryBackoff)))
 		e.retryCount++
 	}
 }
@@ -162,9 +162,4 @@ func (e *execution) releaseParkedQuotaLocked() {
 // computeBackoff doubles initial for each of failureCount failures, up to limit.
 func computeBackoff(failureCount int, initial, limit time.Duration) time.Duration {
 	return min(initial<<min(failureCount, 16), limit)
-}
-
-// addJitter returns a random duration within 25% of duration.
-func addJitter(duration time.Duration) time.Duration {
-	return duration*3/4 + rand.N(duration/2)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/contexttime"
+	"github.com/kiwave/kvgate/internal/jitter"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -43,7 +44,7 @@ func (g *Gateway) runUsageReports() {
 		if node := reporter.selectNode(time.Now()); node == nil || !reporter.exchangeUsage(node, report) {
 			g.limiter.ReturnUsage(report)
 		}
-		contexttime.Sleep(g.ctx, addJitter(reporter.interval))
+		contexttime.Sleep(g.ctx, jitter.Spread(reporter.interval))
 	}
 }
 

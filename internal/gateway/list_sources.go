@@ -12,6 +12,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/health"
+	"github.com/kiwave/kvgate/internal/jitter"
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
@@ -80,7 +81,7 @@ func (g *Gateway) watchListSource(index int) {
 		if isNew {
 			digest = 0
 		}
-		wait := addJitter(listSourceWait)
+		wait := jitter.Spread(listSourceWait)
 		request := &wire.WatchGatewaysRequest{KnownDigest: digest, MaxWaitMs: uint32(wait.Milliseconds())}
 		response := &wire.GatewayList{}
 		err := callWithTimeout(g.ctx, wait+pollGrace, node.channel, wire.Method_METHOD_WATCH_GATEWAYS, request, response)
@@ -93,7 +94,7 @@ func (g *Gateway) watchListSource(index int) {
 			g.directory.sources.recordPoll(index, response, err)
 		}
 		if g.refreshDirectory(); isChanged {
-			contexttime.Sleep(g.ctx, addJitter(time.Duration(1+len(response.Addresses))*listIntervalPerGateway))
+			contexttime.Sleep(g.ctx, jitter.Spread(time.Duration(1+len(response.Addresses))*listIntervalPerGateway))
 		}
 		return err
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/contexttime"
+	"github.com/kiwave/kvgate/internal/jitter"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -81,7 +82,7 @@ func (g *Gateway) repeatPolicyCheck() {
 				node.channel.Reset()
 			}
 		}
-		contexttime.Sleep(g.announcement, addJitter(policyRetryInterval))
+		contexttime.Sleep(g.announcement, jitter.Spread(policyRetryInterval))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/health"
+	"github.com/kiwave/kvgate/internal/jitter"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -98,7 +99,7 @@ func (g *Gateway) runProber() {
 		case <-g.prober.tickDue:
 		}
 		// The jitter keeps the probes from locking to the period of a CPU quota.
-		contexttime.Sleep(g.ctx, addJitter(health.ProbeInterval))
+		contexttime.Sleep(g.ctx, jitter.Spread(health.ProbeInterval))
 		members, age := g.view.Load().membership, g.getAge(time.Now())
 		samples = members.sampleNodes(age, samples[:0])
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/contexttime"
+	"github.com/kiwave/kvgate/internal/jitter"
 	"github.com/kiwave/kvgate/internal/seeds"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -62,7 +63,7 @@ func (g *Gateway) watchClusterState() {
 func (g *Gateway) selectCluster() {
 	selector := seeds.Selector[*wire.ClusterState]{ConfirmedGracePeriod: confirmedGracePeriod}
 	querySeed := func(ctx context.Context, address string) (uint64, *wire.ClusterState, error) {
-		response, err := g.fetchStateOnce(ctx, address, addJitter(startupWait))
+		response, err := g.fetchStateOnce(ctx, address, jitter.Spread(startupWait))
 		if err == nil && response.State == nil {
 			err = fmt.Errorf("storage node %s belongs to no cluster", address)
 		}
@@ -93,7 +94,7 @@ func (g *Gateway) selectCluster() {
 // to another, while every node that does not fail has an old state, which lacks that change.
 func (g *Gateway) watchFailingNodes() {
 	for g.ctx.Err() == nil {
-		contexttime.Sleep(g.ctx, addJitter(singleSourceWait))
+		contexttime.Sleep(g.ctx, jitter.Spread(singleSourceWait))
 		var polls sync.WaitGroup
 		for _, node := range g.view.Load().nodes {
 			if node.isFailing() {
@@ -128,7 +129,7 @@ func (g *Gateway) pollClusterState(source stateSource) error {
 		g.waitUntilReplaceable(ctx, source)
 		cancel()
 	})
-	response, err := g.fetchState(ctx, source.Channel, addJitter(singleSourceWait))
+	response, err := g.fetchState(ctx, source.Channel, jitter.Spread(singleSourceWait))
 	cancel()
 	// watchLeadership resets the nodes' channels.
 	if source.node == nil && errors.Is(err, context.DeadlineExceeded) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/contexttime"
+	"github.com/kiwave/kvgate/internal/jitter"
 	"github.com/kiwave/kvgate/internal/transport"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -38,7 +39,7 @@ func (g *Gateway) repeatPoll(ctx context.Context, name string, poll func() error
 		if failureCount == 0 {
 			g.config.Logger.Info("watch failed; serving from cached state", "watch", name, "error", err)
 		}
-		contexttime.Sleep(ctx, addJitter(computeBackoff(failureCount, minPollBackoff, maxPollBackoff)))
+		contexttime.Sleep(ctx, jitter.Spread(computeBackoff(failureCount, minPollBackoff, maxPollBackoff)))
 		failureCount++
 	}
 }
@@ -67,7 +68,7 @@ func (g *Gateway) watchLeadership(ctx context.Context, node *storageNode, cluste
 	var digest uint64
 	var announced []*wire.ShardLeader
 	g.repeatPoll(ctx, "leadership", func() error {
-		wait := addJitter(leadershipWait)
+		wait := jitter.Spread(leadershipWait)
 		request := &wire.WatchLeadershipRequest{KnownDigest: digest, MaxWaitMs: uint32(wait.Milliseconds()), GatewayId: g.id, ClusterId: clusterID, NodeId: node.id}
 		pollCtx, cancel := context.WithCancel(ctx)
 		defer cancel()

@@ -54,7 +54,7 @@ func (f *monitorFixture) advanceBy(duration time.Duration) {
 	}
 }
 
-func (f *monitorFixture) requireJudgementAfter(duration time.Duration, expected Condition) {
+func (f *monitorFixture) requireConditionAfter(duration time.Duration, expected Condition) {
 	f.t.Helper()
 	f.advanceBy(duration)
 	if judgement := f.GetAssessment(suspectID).ReportedCondition; judgement != expected {
@@ -90,8 +90,8 @@ func TestEvictionNeedsMostGatewaysInTwoZones(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newMonitorFixture(t)
 			f.verdictsByZone = test.verdictsByZone
-			f.requireJudgementAfter(250*time.Millisecond, test.expected)
-			f.requireJudgementAfter(time.Minute, test.expected)
+			f.requireConditionAfter(250*time.Millisecond, test.expected)
+			f.requireConditionAfter(time.Minute, test.expected)
 			if isSuspected := f.GetAssessment(suspectID).IsSuspected; isSuspected != (test.verdictsByZone != nil) {
 				t.Errorf("is_suspected=%t, expected true after any complaint", isSuspected)
 			}
@@ -111,7 +111,7 @@ func TestComplaintsWithAnotherCauseEvictNothing(t *testing.T) {
 			f := newMonitorFixture(t)
 			prepare(f)
 			f.setVerdict(Unanswered)
-			f.requireJudgementAfter(1900*time.Millisecond, Healthy)
+			f.requireConditionAfter(1900*time.Millisecond, Healthy)
 		})
 	}
 }
@@ -120,26 +120,26 @@ func TestLeadershipsReturnOnlyAfterPromptProbesWithBackoff(t *testing.T) {
 	f := newMonitorFixture(t)
 	for _, probationSeconds := range []time.Duration{10, 20, 40, 80, 160, 320, 320} {
 		f.setVerdict(Late)
-		f.requireJudgementAfter(time.Second, Slow)
+		f.requireConditionAfter(time.Second, Slow)
 		for _, verdict := range []Verdict{Undecided, noVerdict} {
 			f.setVerdict(verdict)
-			f.requireJudgementAfter(time.Minute, Slow)
+			f.requireConditionAfter(time.Minute, Slow)
 		}
 		f.setVerdict(Prompt)
-		f.requireJudgementAfter(probationSeconds*time.Second-testTickInterval, Probation)
-		f.requireJudgementAfter(testTickInterval, Healthy)
+		f.requireConditionAfter(probationSeconds*time.Second-testTickInterval, Probation)
+		f.requireConditionAfter(testTickInterval, Healthy)
 	}
-	f.requireJudgementAfter(maxProbation, Healthy)
+	f.requireConditionAfter(maxProbation, Healthy)
 	f.setVerdict(Late)
-	f.requireJudgementAfter(time.Second, Slow)
+	f.requireConditionAfter(time.Second, Slow)
 	f.setVerdict(Prompt)
-	f.requireJudgementAfter(minProbation, Healthy)
+	f.requireConditionAfter(minProbation, Healthy)
 	if assessment := f.GetAssessment(suspectID); assessment != (Assessment{}) {
 		t.Errorf("assessment=%+v, expected no probes of a recovered node", assessment)
 	}
 }
 
-func TestPeersJudgementOutlastsShortSilence(t *testing.T) {
+func TestPeersReportedConditionOutlastsShortSilence(t *testing.T) {
 	f := newMonitorFixture(t)
 	for silence, expected := range map[time.Duration]Condition{time.Second: Slow, time.Minute: Healthy} {
 		f.peers[1].IsLive, f.peers[1].Silence, f.peers[1].ReportedCondition = false, silence, Slow

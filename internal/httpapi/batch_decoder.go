@@ -247,38 +247,38 @@ func (d *batchDecoder) readFieldValue(operation *decodedOperation, field fieldSe
 	case fieldValue:
 		operation.Value = d.readPayload(name, true)
 	case fieldTTL:
-		ensureOptions(operation.Operation).TtlMs, problem = parseTTL(name, string(d.readString(name)))
+		operation.Operation.EnsureOptions().TtlMs, problem = parseTTL(name, string(d.readString(name)))
 	case fieldInitialTTL:
-		ensureOptions(operation.Operation).InitialTtlMs, problem = parseTTL(name, string(d.readString(name)))
+		operation.Operation.EnsureOptions().InitialTtlMs, problem = parseTTL(name, string(d.readString(name)))
 	case fieldStart:
-		ensureOptions(operation.Operation).StartKey = d.readPayload(name, isBase64)
+		operation.Operation.EnsureOptions().StartKey = d.readPayload(name, isBase64)
 	case fieldEnd:
-		ensureOptions(operation.Operation).EndKey = d.readPayload(name, isBase64)
+		operation.Operation.EnsureOptions().EndKey = d.readPayload(name, isBase64)
 	case fieldIfVersion:
 		text := d.readInteger(name)
-		if ensureOptions(operation.Operation).IfVersion, ok = parseVersion(text); !ok {
+		if operation.Operation.EnsureOptions().IfVersion, ok = parseVersion(text); !ok {
 			return newInvalidArgument("if_version=%.100q, expected a positive decimal integer", text)
 		}
 	case fieldIfAbsent:
-		ensureOptions(operation.Operation).IfAbsent = d.readBoolean(name)
+		operation.Operation.EnsureOptions().IfAbsent = d.readBoolean(name)
 	case fieldIfPresent:
-		ensureOptions(operation.Operation).IfPresent = d.readBoolean(name)
+		operation.Operation.EnsureOptions().IfPresent = d.readBoolean(name)
 	case fieldDelta:
-		ensureOptions(operation.Operation).Delta, problem = parseDelta(name, d.readInteger(name))
+		operation.Operation.EnsureOptions().Delta, problem = parseDelta(name, d.readInteger(name))
 	case fieldMinimum:
 		problem = setMinimum(operation.Operation, d.readInteger(name))
 	case fieldLimit:
-		ensureOptions(operation.Operation).Limit, problem = parseLimit(d.readInteger(name))
+		operation.Operation.EnsureOptions().Limit, problem = parseLimit(d.readInteger(name))
 	case fieldReverse:
-		ensureOptions(operation.Operation).Reverse = d.readBoolean(name)
+		operation.Operation.EnsureOptions().Reverse = d.readBoolean(name)
 	case fieldCursor:
 		operation.cursor = string(d.readString(name))
 	case fieldAll:
 		operation.all = d.readBoolean(name)
 	case fieldPurge:
-		ensureOptions(operation.Operation).Purge = d.readBoolean(name)
+		operation.Operation.EnsureOptions().Purge = d.readBoolean(name)
 	case fieldOperations:
-		ensureOptions(operation.Operation).Operations = d.readOperations(true)
+		operation.Operation.EnsureOptions().Operations = d.readOperations(true)
 	}
 	return problem
 }

@@ -85,7 +85,7 @@ func (e *exchange) serveIncrement() *problem {
 		return newInvalidArgument("increment is missing: POST to a key needs ?increment=N, PUT stores a value, and PATCH changes a TTL")
 	}
 	var problem *problem
-	if ensureOptions(&e.operation).Delta, problem = parseDelta("increment", text); problem != nil {
+	if e.operation.EnsureOptions().Delta, problem = parseDelta("increment", text); problem != nil {
 		return problem
 	}
 	if text, ok := e.query.lookUp(parameterMinimum); ok {
@@ -111,7 +111,7 @@ func (e *exchange) serveDeleteRange() *problem {
 	if purge, problem := e.query.parseBoolean(parameterPurge); problem != nil {
 		return problem
 	} else if purge {
-		ensureOptions(&e.operation).Purge = true
+		e.operation.EnsureOptions().Purge = true
 	}
 	if problem := e.prepareWrite(wire.OpDeleteRange); problem != nil {
 		return problem
@@ -124,12 +124,12 @@ func (e *exchange) prepareWrite(operationType wire.OperationType) (problem *prob
 	operation, headers := &e.operation, &e.headers
 	operation.Type, operation.RequestId = operationType, []byte(headers.requestID)
 	if text, ok := e.query.lookUp(parameterTTL); ok {
-		if ensureOptions(operation).TtlMs, problem = parseTTL("ttl", text); problem != nil {
+		if operation.EnsureOptions().TtlMs, problem = parseTTL("ttl", text); problem != nil {
 			return problem
 		}
 	}
 	if text, ok := e.query.lookUp(parameterInitialTTL); ok {
-		if ensureOptions(operation).InitialTtlMs, problem = parseTTL("initial_ttl", text); problem != nil {
+		if operation.EnsureOptions().InitialTtlMs, problem = parseTTL("initial_ttl", text); problem != nil {
 			return problem
 		}
 	}
@@ -137,13 +137,13 @@ func (e *exchange) prepareWrite(operationType wire.OperationType) (problem *prob
 	case headers.ifMatch != "" && headers.ifNoneMatch != "":
 		return newInvalidArgument("header If-Match: %.100s contradicts If-None-Match: %.100s", headers.ifMatch, headers.ifNoneMatch)
 	case headers.ifNoneMatch == "*":
-		ensureOptions(operation).IfAbsent = true
+		operation.EnsureOptions().IfAbsent = true
 	case headers.ifNoneMatch != "":
 		return newInvalidArgument("header If-None-Match: %.100s, expected * on a write", headers.ifNoneMatch)
 	case headers.ifMatch == "*":
-		ensureOptions(operation).IfPresent = true
+		operation.EnsureOptions().IfPresent = true
 	case headers.ifMatch != "":
-		ensureOptions(operation).IfVersion, problem = headers.parseIfMatch()
+		operation.EnsureOptions().IfVersion, problem = headers.parseIfMatch()
 	}
 	return problem
 }
@@ -162,11 +162,4 @@ func (e *exchange) completeWrite() *problem {
 		e.writeResponse(http.StatusOK, "", nil)
 	}
 	return nil
-}
-
-func ensureOptions(operation *wire.Operation) *wire.OperationOptions {
-	if operation.Options == nil {
-		operation.Options = &wire.OperationOptions{}
-	}
-	return operation.Options
 }

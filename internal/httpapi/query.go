@@ -133,7 +133,7 @@ func parseDelta(name, text string) (int64, *problem) {
 
 func setMinimum(increment *wire.Operation, text string) *problem {
 	minimum, problem := parseDelta("minimum", text)
-	ensureOptions(increment).Minimum = &minimum
+	increment.EnsureOptions().Minimum = &minimum
 	return problem
 }
 

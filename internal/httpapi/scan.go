@@ -13,7 +13,7 @@ const (
 )
 
 func (e *exchange) serveScan() *problem {
-	options := ensureOptions(&e.operation)
+	options := e.operation.EnsureOptions()
 	e.operation.Type, e.operation.SortKey, options.Limit = wire.OpScan, []byte(e.query.values[parameterPrefix]), wire.DefaultScanLimit
 	options.StartKey, options.EndKey = []byte(e.query.values[parameterStart]), []byte(e.query.values[parameterEnd])
 	var problem *problem

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 
+	"github.com/kiwave/kvgate/internal/atomicfile"
 	"github.com/kiwave/kvgate/internal/security"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -109,21 +109,8 @@ func writeJSONFile(path string, value any) error {
 
 // replaceFile atomically and durably replaces path. The caller holds the data directory's lock.
 func replaceFile(path string, content io.Reader, mode os.FileMode) error {
-	temporaryPath := path + ".tmp"
-	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(file, content)
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return fmt.Errorf("write %s: %w", temporaryPath, err)
-	}
-	if err := os.Rename(temporaryPath, path); err != nil {
-		return err
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return atomicfile.Replace(path, func(file *os.File) error {
+		_, err := io.Copy(file, content)
+		return errors.Join(err, file.Chmod(mode))
+	})
 }

@@ -105,7 +105,7 @@ func TestStatusFindsTwoVotersInOneZone(t *testing.T) {
 }
 
 // The report of a slow node may not arrive, and an unreachable one may not know its condition.
-func TestOnePeersJudgementShowsInStatusAndStopsRebalancing(t *testing.T) {
+func TestOnePeersReportedConditionShowsInStatusAndStopsRebalancing(t *testing.T) {
 	m := newModelCluster(t, 1, 3, 3, 6, Policy{})
 	m.runFor(time.Minute)
 	reports := m.BuildReports()

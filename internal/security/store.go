@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/atomicfile"
 )
 
 const (
@@ -255,26 +257,15 @@ func replaceFile(path string, content []byte, mode fs.FileMode) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	// CreateTemp uses mode 0600, so a secret is never readable by others, not even briefly.
-	file, err := os.CreateTemp(filepath.Dir(path), ".tmp-")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	_, err = file.Write(content)
-	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	return renameDurably(file.Name(), path)
+	return atomicfile.Replace(path, func(file *os.File) error {
+		_, err := file.Write(content)
+		return errors.Join(err, file.Chmod(mode))
+	})
 }
 
 func renameDurably(source, target string) error {
 	if err := os.Rename(source, target); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(target))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return atomicfile.SyncDirectory(filepath.Dir(target))
 }

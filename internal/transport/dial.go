@@ -7,6 +7,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/jitter"
 )
 
 const (
@@ -102,7 +104,7 @@ func (c *Channel) recordDialFailure(err error) failures {
 		maxBackoff = maxDenialBackoff
 	}
 	backoff := min(max(2*c.dial.backoff, minDialBackoff), maxBackoff)
-	c.dial = dialState{err: err, backoff: backoff, retryAt: time.Now().Add(addJitter(backoff))}
+	c.dial = dialState{err: err, backoff: backoff, retryAt: time.Now().Add(jitter.Shorten(backoff))}
 	// A connection past the client's own age cap is better than none, but the server's GOAWAY has a deadline.
 	if c.current != nil && c.current.goAwayReceived {
 		c.current.finishLocked()
@@ -126,7 +128,7 @@ func (c *Channel) installConnection(connection *clientConnection) failures {
 		previous.finishLocked()
 	}
 	if c.options.MaxAge > 0 {
-		connection.timer = time.AfterFunc(addJitter(c.options.MaxAge), connection.expire)
+		connection.timer = time.AfterFunc(jitter.Shorten(c.options.MaxAge), connection.expire)
 	}
 	return c.dispatchWaitingLocked()
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/jitter"
 	"github.com/kiwave/kvgate/internal/quota"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -88,7 +89,7 @@ func newServerConnection(server *Server, conn net.Conn) *serverConnection {
 	if maxAge > 0 {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.timer = time.AfterFunc(addJitter(maxAge), func() { c.startDrain(kindGoAway) })
+		c.timer = time.AfterFunc(jitter.Shorten(maxAge), func() { c.startDrain(kindGoAway) })
 	}
 	return c
 }

@@ -32,10 +32,7 @@ func ApplyCursor(scan *Operation, text string) *Result {
 		return NewFailure(CodeInvalidArgument,
 			"cursor=%.100q is not a next cursor of a scan with this partition key, prefix, range and direction", text)
 	}
-	if scan.Options == nil {
-		scan.Options = &OperationOptions{}
-	}
-	scan.Options.ResumeAfter = cursor[cursorHeaderBytes:]
+	scan.EnsureOptions().ResumeAfter = cursor[cursorHeaderBytes:]
 	return nil
 }
 

@@ -129,3 +129,11 @@ func (x *Operation) PayloadBytes() int {
 func (x *HashRange) Contains(hash uint64) bool {
 	return x != nil && x.First <= hash && hash <= x.Last
 }
+
+// EnsureOptions returns the operation's options, and adds them if it has none.
+func (x *Operation) EnsureOptions() *OperationOptions {
+	if x.Options == nil {
+		x.Options = &OperationOptions{}
+	}
+	return x.Options
+}

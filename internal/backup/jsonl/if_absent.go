@@ -33,10 +33,7 @@ func (i *importer) skipsElement(current *line, lists *listStates) bool {
 func requireAbsence(write *wire.Operation, first *line) *wire.Operation {
 	switch {
 	case first.listKey == nil:
-		if write.Options == nil {
-			write.Options = &wire.OperationOptions{}
-		}
-		write.Options.IfAbsent = true
+		write.EnsureOptions().IfAbsent = true
 		return write
 	case first.element.index == 0:
 		return rediscmd.AddConditions(write, rediscmd.NewIntegerCondition(0, []byte("exists"), first.listKey))

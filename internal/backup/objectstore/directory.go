@@ -8,6 +8,8 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+
+	"github.com/kiwave/kvgate/internal/atomicfile"
 )
 
 // directoryStore creates files that only their owner can read, because they hold users' data.
@@ -20,11 +22,11 @@ func (s directoryStore) FormatPath(name string) string {
 }
 
 func (s directoryStore) Put(_ context.Context, name string, content []byte) error {
-	return s.putFile(name, content, WriteFile)
+	return s.putFile(name, content, atomicfile.Replace)
 }
 
 func (s directoryStore) PutIfAbsent(_ context.Context, name string, content []byte) error {
-	if err := s.putFile(name, content, CreateFile); !errors.Is(err, fs.ErrExist) {
+	if err := s.putFile(name, content, atomicfile.Create); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return nil
@@ -40,65 +42,6 @@ func (s directoryStore) putFile(name string, content []byte, publish func(string
 	})
 }
 
-// temporaryPattern follows the name of a file while it is written.
-const temporaryPattern = ".*.tmp"
-
-// IsTemporaryName reports whether listedName can be a Put of name that is in progress, or was interrupted.
-func IsTemporaryName(listedName, name string) bool {
-	isMatch, _ := path.Match(name+temporaryPattern, listedName)
-	return isMatch
-}
-
-// WriteFile atomically and durably gives the file at filePath the content that write produces.
-func WriteFile(filePath string, write func(*os.File) error) error {
-	return publishFile(filePath, write, os.Rename)
-}
-
-// CreateFile is WriteFile, but its error matches fs.ErrExist if filePath exists once the content is complete.
-func CreateFile(filePath string, write func(*os.File) error) error {
-	return publishFile(filePath, write, renameExclusively)
-}
-
-// ReplaceFile is CreateFile for a file that may exist. A crash leaves either its previous content or the new one.
-func ReplaceFile(filePath string, write func(*os.File) error) error {
-	return publishFile(filePath, write, os.Rename)
-}
-
-func renameExclusively(oldPath, newPath string) error {
-	if os.Link(oldPath, newPath) == nil {
-		return os.Remove(oldPath)
-	}
-	// Either newPath exists, or the file system has no hard links. An empty file then reserves the name.
-	reserved, err := os.OpenFile(newPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return err
-	}
-	if err = reserved.Close(); err == nil {
-		err = os.Rename(oldPath, newPath)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(newPath))
-	}
-	return nil
-}
-
-func publishFile(filePath string, write func(*os.File) error, rename func(oldPath, newPath string) error) error {
-	file, err := os.CreateTemp(filepath.Dir(filePath), filepath.Base(filePath)+temporaryPattern)
-	if err != nil {
-		return err
-	}
-	if err = write(file); err == nil {
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = rename(file.Name(), filePath)
-	}
-	if err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return syncDirectory(filepath.Dir(filePath))
-}
-
 // createDirectory is os.MkdirAll, but durable.
 func createDirectory(directory string) error {
 	_, err := os.Stat(directory)
@@ -112,15 +55,7 @@ func createDirectory(directory string) error {
 	if err := os.Mkdir(directory, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return syncDirectory(parent)
-}
-
-func syncDirectory(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return atomicfile.SyncDirectory(parent)
 }
 
 func (s directoryStore) Get(_ context.Context, name string, maxBytes int64) ([]byte, error) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/kiwave/kvgate/internal/atomicfile"
 	"github.com/kiwave/kvgate/internal/bench/check"
 	"github.com/kiwave/kvgate/internal/bench/load"
 	"github.com/kiwave/kvgate/internal/testing/history"
@@ -91,18 +92,13 @@ func (p *PhaseUsage) getServers(role string) *ServerUsage {
 // WriteFile saves r. It replaces path atomically, so a file that exists is complete.
 func (r *Result) WriteFile(path string) error {
 	r.FormatVersion = resultFormatVersion
-	file, err := os.Create(path + ".tmp")
-	if err != nil {
-		return err
-	}
-	compressor, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithEncoderConcurrency(1))
-	if err == nil {
-		err = errors.Join(gob.NewEncoder(compressor).Encode(r), compressor.Close())
-	}
-	if err := errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, os.Remove(file.Name()))
-	}
-	return os.Rename(file.Name(), path)
+	return atomicfile.Replace(path, func(file *os.File) error {
+		compressor, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithEncoderConcurrency(1))
+		if err != nil {
+			return err
+		}
+		return errors.Join(gob.NewEncoder(compressor).Encode(r), compressor.Close(), file.Chmod(0o644))
+	})
 }
 
 // ReadResult loads a file that Result.WriteFile saved.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/adminclient"
+	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/localcluster"
 	"github.com/kiwave/kvgate/internal/topology"
 	"github.com/kiwave/kvgate/internal/wire"
@@ -33,10 +34,7 @@ func expectTrue(condition bool, format string, arguments ...any) error {
 
 // Sleep returns ctx's error if ctx ends before duration has passed.
 func Sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
+	contexttime.Sleep(ctx, duration)
 	return ctx.Err()
 }
 

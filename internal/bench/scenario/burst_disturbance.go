@@ -11,6 +11,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/bench/fault"
 	"github.com/kiwave/kvgate/internal/bench/httptarget"
+	"github.com/kiwave/kvgate/internal/contexttime"
 	"github.com/kiwave/kvgate/internal/localcluster"
 )
 
@@ -121,10 +122,5 @@ func pauseProcess(ctx context.Context, processes fault.Processes, name string, r
 
 // sleepUntilTime returns false if ctx ends first.
 func sleepUntilTime(ctx context.Context, wakeAt time.Time) bool {
-	select {
-	case <-time.After(time.Until(wakeAt)):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return contexttime.Sleep(ctx, time.Until(wakeAt))
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/contexttime"
 )
 
 const (
@@ -29,7 +30,7 @@ func (r *Recorder) Settle(ctx context.Context, kv *client.Client) error {
 	if err := settler.executeAll(ctx, listSettleQueries(partitions)); err != nil {
 		return err
 	}
-	sleep(ctx, getLastExpiry(r.History())-r.takeTimestamp())
+	contexttime.Sleep(ctx, getLastExpiry(r.History())-r.takeTimestamp())
 	if err := settler.executeAll(ctx, listReadBacks(partitions)); err != nil {
 		return err
 	}
@@ -113,7 +114,7 @@ func (c caller) executeUntilAnswered(ctx context.Context, request *Request) erro
 		if !operation.Result.Code.isTransient() {
 			return nil
 		}
-		if sleep(ctx, settleRetryInterval); ctx.Err() != nil {
+		if contexttime.Sleep(ctx, settleRetryInterval); ctx.Err() != nil {
 			return fmt.Errorf("settle the history: %w; the last attempt was %s", ctx.Err(), operation)
 		}
 	}

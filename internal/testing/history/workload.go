@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/client"
+	"github.com/kiwave/kvgate/internal/contexttime"
 )
 
 const (
@@ -39,9 +40,9 @@ func (r *Recorder) RunClient(ctx context.Context, kv *client.Client, clientIndex
 	for ctx.Err() == nil {
 		switch {
 		case !w.runStep(ctx):
-			sleep(ctx, w.drawDuration(max(maxFailureBackoff, 2*r.options.ThinkTime)))
+			contexttime.Sleep(ctx, w.drawDuration(max(maxFailureBackoff, 2*r.options.ThinkTime)))
 		case r.options.ThinkTime > 0:
-			sleep(ctx, w.drawDuration(2*r.options.ThinkTime))
+			contexttime.Sleep(ctx, w.drawDuration(2*r.options.ThinkTime))
 		}
 	}
 }
@@ -101,10 +102,10 @@ func (w *workload) runWrite(ctx context.Context, write *Request) *Operation {
 	if w.drawPercent(10) {
 		request, delay := w.buildFollowUp(write), w.drawDuration(w.latency)-w.latency/3
 		concurrent.Go(func() {
-			sleep(ctx, delay)
+			contexttime.Sleep(ctx, delay)
 			w.caller.execute(ctx, request, w.recorder.options.Timeout)
 		})
-		sleep(ctx, -delay)
+		contexttime.Sleep(ctx, -delay)
 	}
 	operation := w.caller.execute(ctx, write, w.drawTimeout())
 	concurrent.Wait()
@@ -184,16 +185,4 @@ func (w *workload) runBatch(ctx context.Context) (hasAnswer bool) {
 		hasAnswer = hasAnswer || !operation.Result.Code.isTransient()
 	}
 	return hasAnswer
-}
-
-func sleep(ctx context.Context, duration time.Duration) {
-	if duration <= 0 {
-		return
-	}
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
 }

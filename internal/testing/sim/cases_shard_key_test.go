@@ -48,7 +48,7 @@ func requireSeparateIncrements(t *testing.T, kv *client.Client, requestID string
 }
 
 func TestSimulationWithShardKey(t *testing.T) {
-	result := sim.RunVariantOfSeed(t, 1, sim.Variant{HasShardKey: true}, t.TempDir())
+	result := sim.RunSeed(t, 1, sim.Variant{HasShardKey: true}, t.TempDir())
 	if result.Counts["audited_reads"] == 0 || result.Counts["checked_operations"] == 0 {
 		t.Errorf("counts=%v, expected audited reads and checked operations", result.Counts)
 	}

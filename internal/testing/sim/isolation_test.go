@@ -36,6 +36,8 @@ type isolationFixture struct {
 }
 
 func startIsolationFixture(t *testing.T) *isolationFixture {
+	// A refusal that waits for its turn ends through a timer, and virtual time stops when the test returns.
+	t.Cleanup(func() { time.Sleep(time.Second) })
 	costs := simnet.Costs{Call: 20 * time.Microsecond, Kilobyte: time.Microsecond}
 	cluster := sim.Start(t, sim.Options{
 		Seed: 1, GatewayCount: 1, ShardCount: 3, NetworkLatency: 250 * time.Microsecond, LogOutput: io.Discard,

@@ -50,12 +50,6 @@ type SeedResult struct {
 	RecoveryDuration time.Duration
 }
 
-// RunSeed runs one simulation in a new bubble, which also fails t if a goroutine leaks. It writes
-// schedule.txt and nodes.log to outputDirectory, and the history if t has failed.
-func RunSeed(t *testing.T, seed uint64, outputDirectory string) SeedResult {
-	return runDrawnSeed(t, drawSchedule(seed), outputDirectory)
-}
-
 // A Variant changes the namespace of a seed's history.
 type Variant struct {
 	HasShardKey bool
@@ -67,8 +61,9 @@ type Variant struct {
 	HasStandby bool
 }
 
-// RunVariantOfSeed is RunSeed for variant.
-func RunVariantOfSeed(t *testing.T, seed uint64, variant Variant, outputDirectory string) SeedResult {
+// RunSeed runs one simulation in a new bubble, which also fails t if a goroutine leaks. It writes
+// schedule.txt and nodes.log to outputDirectory, and the history if t has failed.
+func RunSeed(t *testing.T, seed uint64, variant Variant, outputDirectory string) SeedResult {
 	drawn := drawSchedule(seed)
 	drawn.hasStandby = variant.HasStandby
 	if drawn.hasFeed = variant.HasFeed; variant.HasShardKey {

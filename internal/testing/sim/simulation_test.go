@@ -116,7 +116,7 @@ func runSeedWithWatchdog(t *testing.T, seed uint64, outputDirectory string) Seed
 	})
 	defer watchdog.Stop()
 	variant := Variant{HasShardKey: *shardKeyFlag, HasFeed: *feedFlag, HasCache: *cacheFlag, HasStandby: *standbyFlag}
-	return RunVariantOfSeed(t, seed, variant, outputDirectory)
+	return RunSeed(t, seed, variant, outputDirectory)
 }
 
 // runSeedInChild keeps a panic from ending the campaign. One thread is cheapest; every fourth seed has
@@ -207,7 +207,7 @@ func TestSimulationWithCache(t *testing.T) {
 	if isRaceDetectorEnabled() {
 		t.Skip("the directed tests of the cache run with the race detector")
 	}
-	counts := RunVariantOfSeed(t, 2, Variant{HasShardKey: true, HasCache: true}, t.TempDir()).Counts
+	counts := RunSeed(t, 2, Variant{HasShardKey: true, HasCache: true}, t.TempDir()).Counts
 	if counts["audited_cache_reads"] == 0 || counts["cache_reads_hit"] == 0 || counts["cache_reads_invalidated"] == 0 {
 		t.Errorf("counts=%v, expected audited reads, hits and invalidated hits", counts)
 	}
@@ -226,7 +226,7 @@ func TestSimulationWithFeed(t *testing.T) {
 	for index, hasShardKey := range []bool{false, true} {
 		t.Run(fmt.Sprint("has_shard_key=", hasShardKey), func(t *testing.T) {
 			t.Parallel()
-			result := RunVariantOfSeed(t, uint64(1+index), Variant{HasShardKey: hasShardKey, HasFeed: true}, t.TempDir())
+			result := RunSeed(t, uint64(1+index), Variant{HasShardKey: hasShardKey, HasFeed: true}, t.TempDir())
 			if count := result.Counts["audited_changes"]; count < 100 {
 				t.Errorf("audited_changes=%d, expected at least 100", count)
 			}
@@ -239,7 +239,7 @@ func TestSimulationWithStandby(t *testing.T) {
 		t.Skip("the directed tests of the standby run with the race detector")
 	}
 	t.Parallel()
-	counts := RunVariantOfSeed(t, 8, Variant{HasShardKey: true, HasCache: true, HasStandby: true}, t.TempDir()).Counts
+	counts := RunSeed(t, 8, Variant{HasShardKey: true, HasCache: true, HasStandby: true}, t.TempDir()).Counts
 	if counts["retried_requests"] == 0 || counts["lost_increments"] == 0 || counts["audited_reads"] == 0 {
 		t.Errorf("counts=%v, expected retried requests, lost increments and audited reads", counts)
 	}
