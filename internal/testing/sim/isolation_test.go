@@ -36,7 +36,7 @@ type isolationFixture struct {
 }
 
 func startIsolationFixture(t *testing.T) *isolationFixture {
-	// Reads that wait for a modelled CPU outlast the cluster.
+	// A refusal that waits for its turn ends through a timer, and virtual time stops when the test returns.
 	t.Cleanup(func() { time.Sleep(time.Second) })
 	costs := simnet.Costs{Call: 20 * time.Microsecond, Kilobyte: time.Microsecond}
 	cluster := sim.Start(t, sim.Options{
