@@ -52,4 +52,14 @@ Their restore took 5.6 s and 1 GB of memory.
 Through SeaweedFS with TLS, restores of 1 and 4 million small changes took 12.5 and 41 s, and their exports equalled those of the source. They needed 2.0 and 2.2 GB, because eight log files and
 16 MiB of entries for each part were decoded at once. With one file and 2 MiB, 2 million changes take 850 MB and 18 to 20 s, against 2.0 to 2.2 GB and 20 to 22 s.
 
+Those logs had no base. A restore whose log replaces the rows of its base took 21 µs of CPU time per row with 50,000 rows, but 80 with 200,000 and 800,000. Pebble charges its memtables
+to the block cache, so the temporary store's default cache of 8 MiB held no block. Once the log exceeded one memtable, each row of the base decompressed its own blocks.
+These are three alternating runs on 2 cores, with 200,000 rows of 100 B that the log overwrites. A plain restore of them takes 1.6 to 2.1 s.
+
+| | Wall time, s | The command's CPU time, s |
+| --- | --- | --- |
+| Before | 11.1, 11.2, 11.3 | 13.5, 14.1, 14.0 |
+| A cache of 192 MiB | 5.8, 4.6, 5.2 | 5.7, 4.9, 5.1 |
+| Also a seek of the open iterator in place of a `Get` | 5.1, 4.5, 4.4 | 4.1, 3.7, 3.7 |
+
 A worker whose clock differs from the cluster's by 45 s, in either direction, restores exactly in the simulation. A clock that differs from the S3 service's has not been tried.

@@ -30,6 +30,8 @@ const (
 	effectNumberBytes      = 8
 	partitionHeaderBytes   = 8 + 2
 	effectMemoryTableBytes = 64 << 20
+	// effectCacheBytes leaves room for blocks beside two memtables, which Pebble charges to the cache.
+	effectCacheBytes = 3 * effectMemoryTableBytes
 	// visitBytes fills the steps that a part has in flight twice.
 	visitBytes = 2 * stepsPerPart * stepBytes
 )
@@ -52,7 +54,7 @@ func openEffectStore(namespaceID uint32) (*effectStore, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create a directory for the changes in TMPDIR: %w", err)
 	}
-	options := &pebble.Options{FS: vfs.Default, DisableWAL: true, MemTableSize: effectMemoryTableBytes,
+	options := &pebble.Options{FS: vfs.Default, DisableWAL: true, MemTableSize: effectMemoryTableBytes, CacheSize: effectCacheBytes,
 		Logger: silentLogger{pebble.DefaultLogger}}
 	db, err := pebble.Open(directory, options)
 	if err != nil {
@@ -178,8 +180,10 @@ func (s *effectStore) updateBaseRows(rows []*wire.BackupRow) (kept []*wire.Backu
 		}
 		isKept := effects == nil
 		if effects != nil {
-			replacement, err := s.getRowEffect(encodeEffectKey(prefix, getRowKind(wire.IsListNamespace(row.NamespaceId)), row.SortKey))
-			if err == nil && replacement.number == 0 {
+			// A partition's rows are in the order of their keys, so a seek rarely leaves the iterator's block.
+			key := encodeEffectKey(prefix, getRowKind(wire.IsListNamespace(row.NamespaceId)), row.SortKey)
+			isReplaced := iterator.SeekGE(key) && bytes.Equal(iterator.Key(), key)
+			if err = iterator.Error(); err == nil && !isReplaced {
 				isKept, err = effects.updateRow(row, 0)
 			}
 			if err != nil {
