@@ -40,10 +40,10 @@ func (m *reachMeter) closeWindow() {
 
 func (m *reachMeter) getReach() float64 { return 1 - math.Float64frombits(m.unreachedBits.Load()) }
 
-// recordActionStart follows the admission of a named action's first request.
-func (g *Gateway) recordActionStart(view *view) {
-	if g.actionStartCount.Add(1)%reachWindowStarts == 0 {
-		for _, node := range view.nodes {
+// countActionStart precedes a request's first frames. At its admission, a queue of starts would lower every reach.
+func (g *Gateway) countActionStart(info *admission.RequestInfo) {
+	if !info.InProgress && !info.IsStandalone && g.actionStartCount.Add(1)%reachWindowStarts == 0 {
+		for _, node := range g.view.Load().nodes {
 			node.reach.closeWindow()
 		}
 	}

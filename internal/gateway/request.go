@@ -166,9 +166,6 @@ func (g *Gateway) admit(now time.Time, e *execution, sizeBytes int) *wire.Respon
 	if e.level = g.levels.LimitClaim(now, e.info.Flow, request.ShedLevel); request.ActionOrigin == 0 {
 		e.level = max(e.level, shedding.applied.Level)
 	}
-	if !e.info.InProgress && !e.info.IsStandalone {
-		g.recordActionStart(view)
-	}
 	g.admission.RecordWork(now, &e.info, admission.Work{Calls: callCount, Bytes: sizeBytes, Timeout: timeout, Level: e.level})
 	return nil
 }

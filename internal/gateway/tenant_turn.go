@@ -44,6 +44,7 @@ func (e *execution) resumeAtTurn(refusal *quota.Refusal) {
 }
 
 func (e *execution) sendFirstAttemptsLocked(now time.Time) {
+	e.gateway.countActionStart(&e.info)
 	e.lookUpCacheLocked(now)
 	e.startQuorumReadsLocked(now)
 	e.dispatchLocked(now)
