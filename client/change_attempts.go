@@ -52,7 +52,7 @@ func (c *Client) executeChangeRead(ctx context.Context, request *wire.ReadChange
 	for failureCount := 1; ctx.Err() == nil; failureCount++ {
 		var channel *transport.Channel
 		if backend, channel = c.core.fleet.selectChannel(backend); channel == nil {
-			return &wire.ReadChangesResponse{Failure: wire.NewFailure(wire.CodeUnavailable, "the client is closed")}, ErrClosed
+			return &wire.ReadChangesResponse{Failure: newUnavailableResult("the client is closed")}, ErrClosed
 		}
 		request.SetWait(time.Until(waitEnd))
 		header.SetTimeout(min(timeout, time.Until(deadline)-request.GetWait()))
@@ -73,7 +73,7 @@ func (c *Client) executeChangeRead(ctx context.Context, request *wire.ReadChange
 				return &wire.ReadChangesResponse{Failure: failure}, nil
 			}
 		default:
-			failure = wire.NewFailure(wire.CodeUnavailable, "gateway=%s: %v", backend.Address(), err)
+			failure = newUnavailableResult("gateway=%s: %v", backend.Address(), err)
 			c.core.fleet.suspectGateway(backend)
 		}
 		if errors.Is(err, context.DeadlineExceeded) || failure.Code == wire.CodeDeadlineExceeded {

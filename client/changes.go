@@ -149,7 +149,7 @@ func (c *Client) readChangePage(ctx context.Context, request *wire.ReadChangesRe
 	}
 	changes, err := response.DecodeChanges()
 	if err != nil {
-		return ChangePage{}, newError(wire.NewFailure(wire.CodeUnavailable, "%v", err), nil, nil)
+		return ChangePage{}, newError(newUnavailableResult("%v", err), nil, nil)
 	}
 	page := ChangePage{
 		Changes: make([]Change, len(changes)), NextCursor: ChangeCursor(response.NextCursor),

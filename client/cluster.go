@@ -54,10 +54,10 @@ func (c *Client) ClusterID() uint64 {
 // Otherwise its error matches ErrUnavailable. It does no I/O, so it suits a readiness probe.
 func (c *Client) CheckReady() error {
 	if c.core.lifetime.Err() != nil {
-		return newError(wire.NewFailure(wire.CodeUnavailable, "the client is closed"), nil, ErrClosed)
+		return newError(newUnavailableResult("the client is closed"), nil, ErrClosed)
 	}
 	if failure := c.core.discovery.failure.Load(); failure != nil {
-		return newError(wire.NewFailure(wire.CodeUnavailable, "%v", *failure), nil, nil)
+		return newError(newUnavailableResult("%v", *failure), nil, nil)
 	}
 	return nil
 }

@@ -48,9 +48,9 @@ func startCore(ctx context.Context, config Config) (*core, error) {
 			return nil, newError(wire.NewFailure(denial.Code, "%s", denial.Message), nil, nil)
 		}
 		if errors.Is(err, seeds.ErrConflict) || errors.Is(err, wire.ErrUnsupportedRelease) {
-			return nil, newError(wire.NewFailure(wire.CodeUnavailable, "Seeds=%q: %v", config.Seeds, err), nil, errors.Join(err, ctx.Err()))
+			return nil, newError(newUnavailableResult("Seeds=%q: %v", config.Seeds, err), nil, errors.Join(err, ctx.Err()))
 		}
-		return nil, newError(wire.NewFailure(wire.CodeUnavailable, "no gateway in Seeds=%q answered: %v", config.Seeds, err), nil, ctx.Err())
+		return nil, newError(newUnavailableResult("no gateway in Seeds=%q answered: %v", config.Seeds, err), nil, ctx.Err())
 	}
 	c.watcher.Go(func() { c.discovery.watch(c.lifetime) })
 	return c, nil

@@ -164,3 +164,8 @@ func newError(failure *wire.Result, requestID []byte, cause error) error {
 func newInvalidArgument(format string, arguments ...any) error {
 	return newError(wire.NewFailure(wire.CodeInvalidArgument, format, arguments...), nil, nil)
 }
+
+// newUnavailableResult is a refusal by the client itself. Its retry hint is the longest pause between the client's own attempts.
+func newUnavailableResult(format string, arguments ...any) *wire.Result {
+	return wire.NewRefusal(wire.CodeUnavailable, maxFailoverBackoff, fmt.Sprintf(format, arguments...))
+}

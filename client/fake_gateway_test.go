@@ -309,6 +309,9 @@ func expectError(t *testing.T, err error, targets ...error) {
 	if errors.Is(err, client.ErrRefused) && errors.Is(err, client.ErrOutcomeUnknown) {
 		t.Errorf("error=%v matches both ErrRefused and ErrOutcomeUnknown", err)
 	}
+	if failure, isCallError := errors.AsType[*client.Error](err); isCallError && errors.Is(err, client.ErrRefused) && failure.RetryAfter <= 0 {
+		t.Errorf("error=%v is a refusal without a retry hint", err)
+	}
 }
 
 func expectEqual[T comparable](t *testing.T, name string, actual, expected T) {

@@ -31,7 +31,7 @@ func (e *execution) handleFailureLocked(now time.Time, failed *attempt, err erro
 	e.core.fleet.failFrame(now, &failed.route)
 	needsDecision := e.removeAttemptLocked(failed)
 	isLost := failed.states != nil && !errors.Is(err, transport.ErrNotSent)
-	failure := wire.NewFailure(wire.CodeUnavailable, "gateway=%s: %v", failed.route.backend.Address(), err)
+	failure := newUnavailableResult("gateway=%s: %v", failed.route.backend.Address(), err)
 	if denial := transport.FindDenial(err); denial != nil {
 		failure.Code = denial.Code
 		e.deniedCount++

@@ -63,7 +63,7 @@ func (s *operationState) decideOutcome(cause error) {
 			s.result = wire.NewUnanswered(s.operation, s.describe("an attempt was sent and not answered"))
 		}
 	case s.result == nil && !mayExecute:
-		s.result = &wire.Result{Code: wire.CodeUnavailable, Detail: &wire.ResultDetail{Message: s.describe("the request was not sent")}}
+		s.result = newUnavailableResult("%s", s.describe("the request was not sent"))
 	case s.result == nil || s.result.Code == wire.CodeResponseFull || (cause != nil && s.inFlightCount > 0):
 		s.result = wire.NewUnanswered(s.operation, s.describe("the request was not answered"))
 	}
