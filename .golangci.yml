@@ -35,10 +35,10 @@ linters:
         wire-only:
           files: ["**/internal/transport/**", "**/internal/batchorder/**", "**/internal/topology/**", "**/internal/cachelog/**", "**/internal/httpapi/**", "**/internal/redis/resp/**", "**/internal/redis/rediscmd/**", "**/internal/redis/resp3/**", "**/internal/redis/scriptrun/**", "**/internal/health/**", "**/internal/quota/**", "!$test"]
           list-mode: lax
-          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/admission, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/redis/rediscmd, github.com/kiwave/kvgate/internal/redis/resend, github.com/kiwave/kvgate/internal/redis/redisscript, github.com/kiwave/kvgate/internal/redis/resp3, github.com/kiwave/kvgate/internal/redis/scriptrun, github.com/kiwave/kvgate/internal/quota, github.com/kiwave/kvgate/internal/jitter, github.com/kiwave/kvgate/internal/monotonic, github.com/kiwave/kvgate/internal/transport/eventloop]
+          allow: [github.com/kiwave/kvgate/internal/wire, github.com/kiwave/kvgate/internal/admission, github.com/kiwave/kvgate/internal/connlimit, github.com/kiwave/kvgate/internal/fdlimit, github.com/kiwave/kvgate/internal/redis/rediscmd, github.com/kiwave/kvgate/internal/redis/resend, github.com/kiwave/kvgate/internal/redis/redisscript, github.com/kiwave/kvgate/internal/redis/resp3, github.com/kiwave/kvgate/internal/redis/scriptrun, github.com/kiwave/kvgate/internal/quota, github.com/kiwave/kvgate/internal/jitter, github.com/kiwave/kvgate/internal/monotonic, github.com/kiwave/kvgate/internal/transport/eventloop, github.com/kiwave/kvgate/internal/transport/tlsrecord]
           deny:
             - pkg: github.com/kiwave/kvgate
-              desc: this package imports only wire, admission, connlimit, fdlimit, rediscmd, redisscript, resp3, scriptrun, quota, jitter, monotonic and eventloop
+              desc: this package imports only wire, admission, connlimit, fdlimit, rediscmd, redisscript, resp3, scriptrun, quota, jitter, monotonic, eventloop and tlsrecord
         kv:
           files: ["**/internal/kv/*.go", "!$test"]
           list-mode: lax

@@ -92,6 +92,6 @@ The flood's own broken actions rose from about 0.3 to 0.5, because more of its f
 
 - **A pool that lacks connections stays behind for the whole burst.** Its requests wait in the client until they are nearly due, and each timeout closes another connection.
   The gateway sees little load and refuses nothing, so in seed 3 about 95% of the burst's actions fail. Shedding by the wait of handshakes would let a caller without a token cause refusals.
-- **The TLS input buffers are still freed by reflection.** By reading, the alternatives are worse. Package tls never shrinks a buffer, so measuring its size from our `Read` bounds memory only by closing
+- **The TLS input buffers were still freed by reflection,** [until later](tls-records.md). By reading, the alternatives seemed worse. Package tls never shrinks a buffer, so measuring its size from our `Read` bounds memory only by closing
   connections, which the Redis protocol cannot do safely. It would also leave each of the SDK's 4,096 connections about 7 KiB, where it now keeps none. Decrypting with the secrets of `KeyLogWriter` needs both directions of a record layer of our own.
 - **The code grew by about 370 lines,** which misses the aim of less code.

@@ -2,8 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
-	"encoding/binary"
 	"fmt"
 	"net"
 	"sync"
@@ -12,6 +10,7 @@ import (
 
 	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/quota"
+	"github.com/kiwave/kvgate/internal/transport/tlsrecord"
 )
 
 const (
@@ -30,24 +29,11 @@ const (
 	maxLargeHandshakeCount = 64
 	largeHandshakeBytes    = 4 << 10
 	// maxBufferedCiphertextBytes is how much a peer may send that yields no plaintext. It holds a real handshake
-	// and the largest record. Package tls alone buffers a message of up to 256 KiB, also after the handshake.
+	// and the largest record. Package tls alone buffers a message of up to 256 KiB.
 	maxBufferedCiphertextBytes = 24 << 10
-	// maxServerNameBytes is the limit of a DNS name. Package tls keeps a name of any length for the connection's life.
-	maxServerNameBytes = 255
 )
 
 var errHandshakeTooLarge = fmt.Errorf("the TLS handshake exceeds the limit of %d bytes", maxBufferedCiphertextBytes)
-
-// runServerHandshake is session.Handshake with the limit on the server name.
-func runServerHandshake(session *tls.Conn) error {
-	if err := session.Handshake(); err != nil {
-		return err
-	}
-	if size := len(session.ConnectionState().ServerName); size > maxServerNameBytes {
-		return fmt.Errorf("the TLS server name has %d bytes, the limit is %d", size, maxServerNameBytes)
-	}
-	return nil
-}
 
 // handshakeLimiter bounds the CPU time and the memory of one listener's unauthenticated connections. The remote
 // hosts take turns in scheduler, and a connection that gets none within maxHandshakeWait is closed.
@@ -97,7 +83,7 @@ type handshakeGuard struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	// header is that of the first record. hasStarted is set once the connection has had its turn.
-	header     [recordHeaderBytes]byte
+	header     [tlsrecord.HeaderBytes]byte
 	hasStarted bool
 	// receivedBytes counts the ciphertext until isReleased, and bufferedBytes that since the last plaintext. Only the reader uses them.
 	receivedBytes, bufferedBytes int
@@ -131,10 +117,10 @@ func (g *handshakeGuard) startGracePeriod() {
 func (g *handshakeGuard) acquireSlots(socket net.Conn, received []byte) bool {
 	previousBytes := g.receivedBytes
 	g.receivedBytes += len(received)
-	copy(g.header[min(previousBytes, recordHeaderBytes):], received)
+	copy(g.header[min(previousBytes, tlsrecord.HeaderBytes):], received)
 	if !g.hasStarted {
 		// Until the first record is complete, an ordinary one costs only its buffer.
-		recordBytes := recordHeaderBytes + int(binary.BigEndian.Uint16(g.header[3:]))
+		recordBytes := tlsrecord.MeasureRecord(g.header[:])
 		if g.receivedBytes < recordBytes && recordBytes <= largeHandshakeBytes {
 			return true
 		}
@@ -170,7 +156,7 @@ func (g *handshakeGuard) getDelayEnd() time.Time {
 }
 
 // finishHandshake frees the started slot, since a pool may open a connection long before its first request. The large
-// slot stays in use, because package tls keeps its buffers.
+// slot stays in use, because the connection keeps the state of its handshake.
 func (g *handshakeGuard) finishHandshake() { g.limiter.started.free(&g.started) }
 
 // releaseSlots follows the connection's authentication or its end. It may be repeated.

@@ -110,20 +110,13 @@ func TestTCPPeersThatDoNotReadHoldNoLoop(t *testing.T) {
 
 func TestTCPIdleConnectionsHoldNoBuffers(t *testing.T) {
 	runOnTCP(t, func(t *testing.T, network Network) {
-		measureHeap := func() int64 {
-			runtime.GC()
-			runtime.GC() // The second cycle empties sync.Pool.
-			var statistics runtime.MemStats
-			runtime.ReadMemStats(&statistics)
-			return int64(statistics.HeapAlloc)
-		}
 		const connectionCount = 100
 		_, address := startServerOn(t, network, echoPayload, ServerOptions{})
-		before := measureHeap()
+		before := measureLiveHeap()
 		for range connectionCount {
 			requireError(t, callEcho(t.Context(), newChannelOn(t, network, address), make(blob, 100<<10+1)), nil)
 		}
-		heapBytes := (measureHeap() - before) / connectionCount
+		heapBytes := (measureLiveHeap() - before) / connectionCount
 		t.Logf("heap_bytes=%d for both ends of a connection", heapBytes)
 		limitBytes := int64(16 << 10)
 		if looped, _ := network.(loopNetwork); network != TCP && looped.Network != TCP {

@@ -106,8 +106,9 @@ func (l tlsListener) Accept() (net.Conn, error) {
 	}
 	secured := &TLSConn{Conn: conn, options: l.options, config: l.options.GetServerConfig(), records: recordLayer{Conn: conn}}
 	secured.records.guard = guard
-	secured.records.session, secured.verifyServer = tls.Server(&secured.records, secured.config), func() error { return errDirectIO }
-	secured.records.input = getSessionInput(secured.records.session)
+	session := newServerSession(&secured.records, secured.config)
+	secured.records.session, secured.records.input = session, session.input
+	secured.verifyServer = func() error { return errDirectIO }
 	return secured, nil
 }
 
@@ -213,7 +214,7 @@ func isPreface(err tls.RecordHeaderError) bool {
 func (c *TLSConn) acceptHandshake() (*wire.Grant, error) {
 	_ = c.SetWriteDeadline(time.Now().Add(prefaceTimeout))
 	session := c.records.session
-	if err := runServerHandshake(session); err != nil {
+	if err := session.Handshake(); err != nil {
 		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && isPreface(plain) {
 			_, _ = c.Conn.Write((&RejectionError{Code: wire.CodeUnauthenticated, Message: "this port requires TLS and a credential"}).encode())
 		}

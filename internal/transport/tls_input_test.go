@@ -35,14 +35,6 @@ func (f *fixture) dialRecordSender(t *testing.T, secured *tlsFixture, greet func
 	return sender
 }
 
-func requireSessionInput(t *testing.T) {
-	t.Helper()
-	if getSessionInput(tls.Server(nil, nil)) == nil {
-		t.Fatal("this release of Go is not verified: check that tls.Conn still owns rawInput, hand and input, uses them only " +
-			"within Read and Handshake, and pools none of them; then raise the build constraints of getSessionInput")
-	}
-}
-
 func sendTestToken(session *tls.Conn) error {
 	_, err := exchangePrefaces(session, testToken)
 	return err
@@ -80,7 +72,6 @@ func (s *recordSender) sendRandomRecords(random *rand.Rand, plaintext []byte, ch
 }
 
 func TestBinaryConnectionKeepsOnlyItsIncompleteRecord(t *testing.T) {
-	requireSessionInput(t)
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		secured, payloads, random := newTLSFixture(t), make(chan []byte, 1), rand.New(rand.NewPCG(1, 1))
 		f.startTLS(secured, func(call *Call) { payloads <- call.Payload }, func([]byte) {})
@@ -96,7 +87,6 @@ func TestBinaryConnectionKeepsOnlyItsIncompleteRecord(t *testing.T) {
 }
 
 func TestStreamKeepsAtMostOneRecord(t *testing.T) {
-	requireSessionInput(t)
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		secured, streams, random := newTLSFixture(t), make(chan *TLSStream, 1), rand.New(rand.NewPCG(1, 1))
 		listener, err := f.network.Host("server").Listen(serverAddress)
@@ -125,7 +115,6 @@ func TestStreamKeepsAtMostOneRecord(t *testing.T) {
 }
 
 func TestShrunkStreamKeepsOnlyItsUnreadInput(t *testing.T) {
-	requireSessionInput(t)
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		secured, plaintext := newTLSFixture(t), newPayload(1, 2*largestRecordBytes)
 		listener, err := f.network.Host("server").Listen(serverAddress)
@@ -153,7 +142,6 @@ func TestShrunkStreamKeepsOnlyItsUnreadInput(t *testing.T) {
 }
 
 func TestIncompleteRecordsAreChargedAndBounded(t *testing.T) {
-	requireSessionInput(t)
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		secured, pool := newTLSFixture(t), quota.NewPool(8*largestRecordBytes)
 		listener, err := secured.wrapNetwork(f.network.Host("server")).Listen(serverAddress)

@@ -59,7 +59,6 @@ func (e *recordEncrypter) encryptKeyUpdate(fragmentBytes, paddingBytes int) (rec
 }
 
 func TestStreamFreesItsBufferAfterKeyUpdate(t *testing.T) {
-	requireSessionInput(t)
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		secured, streams, received := newTLSFixture(t), make(chan *TLSStream, 1), make(chan []byte, 1)
 		var keyLog bytes.Buffer

@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"crypto/tls"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -20,13 +21,20 @@ const (
 
 var ciphertextPool = sync.Pool{New: func() any { return &frameBuffer{bytes: make([]byte, maxCiphertextBytes)} }}
 
-// recordLayer is the net.Conn under a tls.Conn. Until isEstablished it passes I/O through. Afterwards
+// A tlsSession is a *tls.Conn on a dialed connection, and a *serverSession on an accepted one.
+type tlsSession interface {
+	io.ReadWriter
+	Handshake() error
+	ConnectionState() tls.ConnectionState
+}
+
+// recordLayer is the net.Conn under a tlsSession. Until isEstablished it passes I/O through. Afterwards
 // it does none: Read returns what the socket has already received, and Write collects records. The
-// tls.Conn thus only encrypts and decrypts, and the socket keeps its pooled buffers, its kernel
+// session thus only encrypts and decrypts, and the socket keeps its pooled buffers, its kernel
 // timestamps, its inline writes and one system call for many records.
 type recordLayer struct {
 	net.Conn
-	session       *tls.Conn
+	session       tlsSession
 	isEstablished bool
 	// guard is nil on a dialed connection.
 	guard *handshakeGuard
@@ -35,7 +43,7 @@ type recordLayer struct {
 	// received is ciphertext that the session has not read yet. Only the reader uses it.
 	received []byte
 
-	// mutex guards collected: the reader writes records too, in answer to a key update.
+	// mutex guards collected: a tls.Conn's reader writes records too, in answer to a key update.
 	mutex     sync.Mutex
 	collected *frameBuffer
 	// unsent precedes collected, from unsentOffset on. Only the writer uses them.
@@ -43,7 +51,7 @@ type recordLayer struct {
 	unsentOffset int
 }
 
-// Read reports the end of the received data as a timeout, after which a tls.Conn stays usable.
+// Read reports the end of the received data as a timeout, after which the session stays usable.
 func (r *recordLayer) Read(buffer []byte) (int, error) {
 	if !r.isEstablished {
 		return r.guard.readCiphertext(r.Conn, buffer)
@@ -80,7 +88,8 @@ func (r *recordLayer) Write(record []byte) (int, error) {
 func (r *recordLayer) wrapConsumer(consume func([]byte, time.Time) error) func([]byte, time.Time) error {
 	return func(ciphertext []byte, receivedAt time.Time) (err error) {
 		r.received = ciphertext
-		buffer, inputBuffer := acquireBuffer(largeBufferBytes), r.input.borrowBuffer()
+		r.input.borrowBuffer()
+		buffer := acquireBuffer(largeBufferBytes)
 		// Records are joined, so that the decoder sees the frames whole and copies them once.
 		for readErr := error(nil); err == nil && readErr == nil; {
 			for buffer.size = 0; readErr == nil && buffer.size < len(buffer.bytes); {
@@ -97,7 +106,7 @@ func (r *recordLayer) wrapConsumer(consume func([]byte, time.Time) error) func([
 		}
 		r.received = nil
 		releaseBuffer(buffer)
-		return cmp.Or(err, r.input.returnBuffer(inputBuffer))
+		return cmp.Or(err, r.input.returnBuffer())
 	}
 }
 

@@ -3,15 +3,11 @@ package transport
 import (
 	"crypto/tls"
 	"net"
-	"os"
 	"time"
 
 	"github.com/kiwave/kvgate/internal/fdlimit"
 	"github.com/kiwave/kvgate/internal/quota"
 )
-
-// errUntrimmedInput is temporary, so a tls.Conn stays usable after it.
-var errUntrimmedInput error = &net.OpError{Op: "read", Err: os.ErrDeadlineExceeded}
 
 // NewTLSListener is tls.NewListener for the protocols other than the binary one, with the limits of a
 // handshakeLimiter. Its connections are of type *TLSStream. Handshakes take turns in scheduler, or if that is nil in
@@ -31,41 +27,31 @@ func (l *streamListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	stream := &TLSStream{socket: guardedSocket{Conn: conn, guard: guard}}
-	stream.Conn = tls.Server(&stream.socket, l.config)
-	stream.input = getSessionInput(stream.Conn)
+	stream.serverSession = newServerSession(&stream.socket, l.config)
 	return stream, nil
 }
 
 // TLSStream is an accepted TLS connection. Until MarkAuthenticated, it may be closed for a newer one.
 type TLSStream struct {
-	*tls.Conn
+	*serverSession
 	socket guardedSocket
-	input  *sessionInput
 	// isEstablished is set after the handshake. Only the reader uses it.
 	isEstablished bool
 }
 
 func (s *TLSStream) Read(buffer []byte) (int, error) {
 	if !s.isEstablished {
-		if err := runServerHandshake(s.Conn); err != nil {
+		if err := s.Handshake(); err != nil {
 			return 0, err
 		}
-		s.isEstablished, s.socket.requiresTrim = true, s.input != nil
+		s.isEstablished = true
 		s.socket.guard.finishHandshake()
 	}
-	for {
-		s.socket.isTrimmed = s.input.trimBuffers()
-		size, err := s.Conn.Read(buffer)
-		if size > 0 {
-			s.socket.guard.recordPlaintext()
-		}
-		if err != errUntrimmedInput { //nolint:errorlint // Read returns this very value.
-			return size, err
-		}
-		if size > 0 {
-			return size, nil
-		}
+	size, err := s.serverSession.Read(buffer)
+	if size > 0 {
+		s.socket.guard.recordPlaintext()
 	}
+	return size, err
 }
 
 // ShrinkInput precedes a long time without a Read. It returns the memory that the unread input still takes.
@@ -86,16 +72,9 @@ func (s *TLSStream) MarkAuthenticated() { s.socket.guard.releaseSlots(true) }
 type guardedSocket struct {
 	net.Conn
 	guard *handshakeGuard
-	// If requiresTrim is set, each Read needs a new isTrimmed. Otherwise package tls would continue after a record
-	// without plaintext, such as a key update, and block with the buffer of the earlier records.
-	requiresTrim, isTrimmed bool
 }
 
 func (s *guardedSocket) Read(buffer []byte) (int, error) {
-	if s.requiresTrim && !s.isTrimmed {
-		return 0, errUntrimmedInput
-	}
-	s.isTrimmed = false
 	return s.guard.readCiphertext(s.Conn, buffer)
 }
 
