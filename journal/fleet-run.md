@@ -11,3 +11,5 @@ Neither one machine nor [the rehearsal](rehearsal.md) can answer these: the cost
 
 One question comes first, on a twentieth of the fleet. Above 256 machines the test network delays the first packet to a peer by up to seconds, and a fault takes up to 30 s to reach all machines.
 Six gateways on each machine of 4 cores would keep the fleet at 256 machines. Does the tunnel of such a machine scale over its cores, or does it cap the machine's packets?
+
+A last question needs a cluster of its own, and also tests the fixes below before the whole fleet runs again: do 240 server cores hold 2M calls/s?
