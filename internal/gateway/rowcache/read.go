@@ -18,6 +18,8 @@ type Read struct {
 	IsAbsent bool
 	Value    []byte
 	Version  uint64
+	// row is the one that a get has hit.
+	row *row
 	// programRows are those that a Redis read has seen.
 	programRows []*row
 }
@@ -57,7 +59,7 @@ func (c *Cache) LookUp(lookup *Lookup, minGeneration uint64) {
 
 func (c *Cache) getLocked(owner Partition, read *Read) {
 	found := c.useRowLocked(owner, read.Operation.SortKey, false)
-	read.IsHit = found != nil
+	read.IsHit, read.row = found != nil, found
 	if read.IsHit {
 		read.IsAbsent = found.version == 0
 		read.Value = found.value
@@ -109,8 +111,10 @@ func (c *Cache) Validate(lookup *Lookup) bool {
 		switch read := &lookup.Reads[index]; {
 		case !read.IsHit:
 		case read.Operation.Type == wire.OpGet:
-			// A published value or a fill may have replaced the row.
-			c.getLocked(lookup.getPartition(read), read)
+			// A row that leaves the cache becomes invalid. A published value or a fill may have replaced it.
+			if !read.row.isValid() {
+				c.getLocked(lookup.getPartition(read), read)
+			}
 		default:
 			// A program reads its rows at one moment, and a later fill could show it half of a write.
 			read.IsHit = !slices.ContainsFunc(read.programRows, func(seen *row) bool { return !seen.isValid() })
