@@ -100,7 +100,7 @@ func (n *Node) handleExecute(call *transport.Call) {
 		return
 	}
 	if request.ReadQuery != nil && len(request.Operations) == 0 {
-		n.answerReadQuery(call, request)
+		n.answerReadQuery(call, e)
 		e.recycle()
 		return
 	}

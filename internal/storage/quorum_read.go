@@ -29,18 +29,18 @@ func (n *Node) collectEvidence(arena *wire.Arena, query *wire.ReadQuery) []*wire
 	return evidence
 }
 
-// answerReadQuery serves a request without operations. Like a leader's confirmation it reads only memory,
+// answerReadQuery serves e.decoded, which has no operations. Like a leader's confirmation it reads only memory,
 // so it bypasses the limits and the queue.
-func (n *Node) answerReadQuery(call *transport.Call, request *wire.Request) {
+func (n *Node) answerReadQuery(call *transport.Call, e *execution) {
 	n.metrics.readQueries.Inc()
-	response := &wire.Response{
-		ReadEvidence: n.collectEvidence(call.Arena, request.ReadQuery),
-		Load: &wire.Load{
-			ResidenceUs:  uint32(time.Since(call.ReceivedAt).Microseconds()),
-			ShedReport:   convertReport(n.admission.GetReport()),
-			FullShardIds: n.getFullShardIDs(),
-		},
+	request, response := &e.decoded, &e.response
+	response.ReadEvidence = n.collectEvidence(call.Arena, request.ReadQuery)
+	e.load = wire.Load{
+		ResidenceUs:  uint32(time.Since(call.ReceivedAt).Microseconds()),
+		ShedReport:   convertReport(n.admission.GetReport()),
+		FullShardIds: n.getFullShardIDs(),
 	}
+	response.Load = &e.load
 	if request.CachePosition != nil {
 		response.CacheReport = n.completeCacheReport(&fillReport{}, request)
 	}
