@@ -46,8 +46,8 @@ type Controller struct {
 	isOverloaded   bool
 	overloadedAt   time.Time
 	lastSheddingAt time.Time
-	// learnedFor is how long the usual demand has been measured, up to usualTimeConstant.
-	learnedFor time.Duration
+	// absorbedFor is how long more than the usual load has been served without a queue or a refusal.
+	absorbedFor time.Duration
 	// capacity is the throughput that the server sustains at the target.
 	capacity float64
 	// peakCapacity is the highest capacity of this overload, and falls only while the delay stays above the limit.

@@ -129,6 +129,12 @@ func (d *demandMeter) isRateElevated() bool {
 	return d.arrivalRate > significantRatio*d.usualArrivalRate
 }
 
+// hasRisen reports whether the actions or their cost have exceeded the range of a steady load over rateTimeConstant.
+func (d *demandMeter) hasRisen() bool {
+	steadySeconds := maxSteadyGrowth * rateTimeConstant.Seconds()
+	return d.admitted.offeredStarts > steadySeconds*d.usualArrivalRate || d.admitted.offeredCost > steadySeconds*d.usualCostRate
+}
+
 // isSurging reports whether clearly more actions have been offered lately than usual.
 func (d *demandMeter) isSurging() bool {
 	usualCount := d.usualArrivalRate * usualTimeConstant.Seconds()

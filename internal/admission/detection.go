@@ -25,7 +25,7 @@ func (c *Controller) detectOverloadLocked(elapsed time.Duration) bool {
 			// Unlike a rate, the excess stays visible once the callers wait for their answers.
 			isGrowing := meter.current.get() > delay
 			isOverloaded = isOverloaded || delay > target.affordable && isGrowing && c.demand.isExcessQueueing(delay)
-			isQueueing = true
+			isQueueing, c.absorbedFor = true, 0
 		}
 		if !meter.isStanding(elapsed, maxStandingTime, target.limit) {
 			continue

@@ -128,3 +128,16 @@ func TestPauseAfterAFloodRefusesNothing(t *testing.T) {
 		}
 	}
 }
+
+// No action arrives during the outage, as when every caller waits for a dead connection.
+func TestPauseAfterAnOutageRefusesNothing(t *testing.T) {
+	for _, outageSeconds := range []int{3, 5} {
+		for _, pauseDelay := range []time.Duration{1500 * time.Millisecond, 2 * time.Second, 2500 * time.Millisecond, 3 * time.Second} {
+			m, after := newModel(Config{}, 4), newSource("", 0.7, 10+outageSeconds, 22)
+			m.schedule(after.start+pauseDelay, func() { m.idleAt = max(m.idleAt, m.now) + 400*time.Millisecond })
+			m.run(newSource("", 0.7, 0, 10), after)
+			name := fmt.Sprintf("success ratio with an outage of %d s and a pause %s later", outageSeconds, pauseDelay)
+			expectBetween(t, name, summarize(10, 22, after).successRatio, 1, 1)
+		}
+	}
+}

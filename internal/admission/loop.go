@@ -32,7 +32,7 @@ func (c *Controller) closeDueWindowLocked(now time.Time) {
 	}
 	isHealthy := !c.isOverloaded && !c.demand.isPartlyRefused()
 	c.closeDelayWindowsLocked(elapsed, isHealthy)
-	c.closeDemandWindowsLocked(now, elapsed, isHealthy)
+	c.closeDemandWindowsLocked(elapsed, isHealthy)
 	if !c.isOverloaded && !c.config.Disabled && c.detectOverloadLocked(elapsed) {
 		c.isOverloaded, c.lastSheddingAt = true, now
 		c.overloadedAt = now
@@ -79,18 +79,13 @@ func (c *Controller) closeDelayWindowsLocked(elapsed time.Duration, isHealthy bo
 	c.callerTolerance.applyDecay(rateDecay)
 }
 
-func (c *Controller) closeDemandWindowsLocked(now time.Time, elapsed time.Duration, isHealthy bool) {
+func (c *Controller) closeDemandWindowsLocked(elapsed time.Duration, isHealthy bool) {
 	timeConstant, outstandingCalls := growthTimeConstant, 0
 	if isHealthy {
 		timeConstant = usualTimeConstant
 	}
-	// A server that started in an overload would take the ordinary load after it for a surge.
-	isCatchingUp := c.learnedFor < usualTimeConstant && c.isOverloaded && now.Sub(c.lastSheddingAt) > ReportLifetime/2
-	if isCatchingUp {
+	if c.isCatchingUpLocked(elapsed) {
 		timeConstant = rateTimeConstant
-	}
-	if isHealthy {
-		c.learnedFor = min(c.learnedFor+min(elapsed, rateTimeConstant), usualTimeConstant)
 	}
 	if c.config.GetOutstandingCalls != nil {
 		outstandingCalls = c.config.GetOutstandingCalls()
@@ -101,6 +96,17 @@ func (c *Controller) closeDemandWindowsLocked(now time.Time, elapsed time.Durati
 	c.demand.closeWindow(elapsed, c.windowWeight, usualDecay, float64(outstandingCalls))
 	decay := computeDecay(elapsed, flowTimeConstant)
 	c.flows.applyDecay(flowDecay{offered: math.Pow(decay, c.windowWeight), admitted: decay, usual: usualDecay}, isHealthy && !c.demand.isSurging())
+}
+
+// isCatchingUpLocked takes one window. A rise that the server has absorbed for half of ReportLifetime becomes its usual load in the other
+// half. The load after a start, an outage or a gain of leaderships would otherwise be a surge for seconds, in which a short stall starts the shedding.
+func (c *Controller) isCatchingUpLocked(elapsed time.Duration) bool {
+	isShedding := c.report.Load() != nil || c.demand.window.offeredStarts > c.demand.window.starts
+	hasRisen := c.demand.hasRisen()
+	if c.absorbedFor += min(elapsed, rateTimeConstant); isShedding || c.absorbedFor > ReportLifetime || !hasRisen && c.absorbedFor <= ReportLifetime/2 {
+		c.absorbedFor = 0
+	}
+	return c.absorbedFor > ReportLifetime/2
 }
 
 // computeLevelsLocked admits the capacity times the target over the delay. That is the rate of a window

@@ -11,4 +11,6 @@ In a surge, a short delay starts an overload.
 **Fix.** A server that has been healthy for under 2 s learns its usual rates ten times faster in the last half second of an overload, when nothing is shed any more.
 Other servers do not, because a usual rate that is too high [delays the detection](../overload-loop.md) of the next burst.
 
+[A general rule](refusal-after-dropped-flows.md) has since replaced it.
+
 **Test.** `admission.TestPauseAfterAFloodRefusesNothing`. The real run was not repeated.
