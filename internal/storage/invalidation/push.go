@@ -91,16 +91,18 @@ func (l *leader) runPusher(wake lifecycle.Signal, buildPush pushSource) {
 		case !isRunning:
 			return
 		case request == nil || !isUrgent && !isIdlePushDue:
-			timer.Reset(idlePushInterval)
+			// A wake must not restart the timer: a group gets several in each idlePushInterval.
 			select {
 			case <-wake:
 			case <-timer.C:
 				isIdlePushDue = true
+				timer.Reset(idlePushInterval)
 			case <-l.ctx.Done():
 				return
 			}
 		case l.sendPush(request):
 			isIdlePushDue = false
+			timer.Reset(idlePushInterval)
 			retryDelay = pushRetryDelay
 		case contexttime.Sleep(l.ctx, retryDelay):
 			retryDelay = min(2*retryDelay, idlePushInterval)

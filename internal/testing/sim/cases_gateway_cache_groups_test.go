@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kiwave/kvgate/internal/cachelog"
 	"github.com/kiwave/kvgate/internal/testing/sim"
 	"github.com/kiwave/kvgate/internal/wire"
 )
@@ -80,5 +81,20 @@ func TestWriteWaitsForPairBehindItsGroups(t *testing.T) {
 		s.setFilter(nil)
 		time.Sleep(time.Second)
 		s.write(newPut(cachedPrefix, "", "new"))
+	}, disableController)
+}
+
+// Without writes, only the idle pushes show the leader that the groups answer.
+func TestCacheKeepsHittingWithoutWrites(t *testing.T) {
+	runCacheScenario(t, groupedOptions, func(t *testing.T, s cacheScenario) {
+		partition := s.findCachedPartition()
+		get := newGet(partition, "")
+		s.write(newPut(partition, "", "value"))
+		s.fill(get)
+		for startedAt := time.Now(); time.Since(startedAt) < 4*cachelog.SilenceTimeout; time.Sleep(10 * time.Millisecond) {
+			if _, isHit := s.read(get); !isHit {
+				t.Fatalf("the read %s after the last write is no hit", time.Since(startedAt))
+			}
+		}
 	}, disableController)
 }
