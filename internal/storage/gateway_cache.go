@@ -47,8 +47,8 @@ func (n invalidationHost) SubmitWrite(member *replica.Replica, write *replica.Wr
 type fillReport struct {
 	wire.CacheReport
 	recordedReadCount, rowBytes int
-	// confirmedAt is the position of ConfirmingNodeId.
-	confirmedAt *wire.CachePosition
+	// arrivedAt is this node's position when the request arrived, and confirmedAt the position of ConfirmingNodeId. Each can be nil.
+	arrivedAt, confirmedAt *wire.CachePosition
 }
 
 // prepareFill must precede the read of the last call that s.add has added.
@@ -96,7 +96,7 @@ func (s *readSet) recordConfirmingNode(nodeID uint64, position *wire.CachePositi
 // completeCacheReport samples the node's position for a request that has a cache position.
 func (n *Node) completeCacheReport(fills *fillReport, request *wire.Request) *wire.CacheReport {
 	fills.NodeId = n.id
-	fills.Update = n.invalidations.BuildUpdate(request.CachePosition)
+	fills.Update = n.invalidations.BuildUpdate(request.CachePosition, fills.arrivedAt, fills.confirmedAt)
 	if !fills.Update.Reaches(fills.confirmedAt) {
 		fills.ConfirmingNodeId = 0
 	}
