@@ -14,4 +14,4 @@ No read was stale, because a gateway without pairs asks the leaders.
 | Before, four runs | 0.90 to 0.92 | 91 to 92 |
 | After, one run | 1.00 | 84 |
 
-**Why no test saw it.** Every test with groups wrote continually, and so do `service-declared` and `drill`.
+**Why no test saw it.** No test with groups counted hits during a pause in the writes, and `service-declared` and `drill` write cached keys continually.
