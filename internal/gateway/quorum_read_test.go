@@ -160,6 +160,9 @@ func TestOnlyTheFirstReadOfAPausedLeaderWaitsForTheStallAllowance(t *testing.T) 
 			advanceTime(time.Millisecond)
 			c.callGateway(newGet(1), newGet(2))
 			for _, node := range c.gateway.view.Load().nodes {
+				// The previous pause has raised the leader's own hedge delay, which applies once its probe is late.
+				node.timing.readLatency.Store(0)
+				node.timing.readDeviation.Store(0)
 				node.timing.stallAllowance.Store(int64(maxStallAllowance))
 			}
 			c.network.Pause(formatHost(1))
