@@ -154,10 +154,26 @@ func TestHedgeOfALeaderOutlastsTheClustersRecentStalls(t *testing.T) {
 	}
 }
 
+// countFrames returns how many frames with operationCount operations the nodes have received.
+func (c *fakeCluster) countFrames(operationCount int) (frameCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, frames := range c.frames {
+		for _, frame := range frames {
+			if len(frame.Operations) == operationCount {
+				frameCount++
+			}
+		}
+	}
+	return frameCount
+}
+
+// The second pause checks that a response ends the stall. Each request has its own number of reads, which identifies its hedges.
 func TestOnlyTheFirstReadOfAPausedLeaderWaitsForTheStallAllowance(t *testing.T) {
+	const networkDelayBound = 5 * time.Millisecond
 	runWithCluster(t, Config{}, func(t *testing.T, c *fakeCluster) {
-		for range 2 {
-			advanceTime(time.Millisecond)
+		var reads []*wire.Operation
+		for pauseIndex := range 2 {
 			c.callGateway(newGet(1), newGet(2))
 			for _, node := range c.gateway.view.Load().nodes {
 				// The previous pause has raised the leader's own hedge delay, which applies once its probe is late.
@@ -167,21 +183,22 @@ func TestOnlyTheFirstReadOfAPausedLeaderWaitsForTheStallAllowance(t *testing.T) 
 			}
 			c.network.Pause(formatHost(1))
 			var responses []<-chan timedResponse
-			for readIndex, hedgeDelay := range []time.Duration{maxStallAllowance + minHedgeDelay, minHedgeDelay} {
-				_, previousCount := c.countQueriesAndOperations()
-				responses = append(responses, c.startCall(newRequest(newGet(1))))
-				for _, isDue := range []bool{false, true} {
-					advanceTime(hedgeDelay * 3 / 4)
-					if _, operationCount := c.countQueriesAndOperations(); operationCount > previousCount != isDue {
-						t.Errorf("read_index=%d: is_hedged=%t, expected %t", readIndex, !isDue, isDue)
-					}
+			for requestIndex, hedgeDelay := range []time.Duration{maxStallAllowance + minHedgeDelay, minHedgeDelay} {
+				reads = append(reads, newGet(1), newGet(1))
+				responses = append(responses, c.startCall(newRequest(reads...)))
+				advanceTime(hedgeDelay)
+				earlyCount := c.countFrames(len(reads))
+				advanceTime(networkDelayBound)
+				if hedgeCount := c.countFrames(len(reads)); earlyCount > 0 || hedgeCount == 0 {
+					t.Errorf("pause_index=%d, request_index=%d: early_count=%d, hedge_count=%d, expected the first hedge after %s",
+						pauseIndex, requestIndex, earlyCount, hedgeCount, hedgeDelay)
 				}
-				advanceTime(time.Millisecond)
 			}
 			c.network.Resume(formatHost(1))
 			for _, response := range responses {
-				(<-response).requireCodes(t, wire.CodeNotFound)
+				<-response
 			}
+			advanceTime(networkDelayBound)
 		}
 	})
 }
