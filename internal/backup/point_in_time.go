@@ -43,10 +43,10 @@ type streamPlan struct {
 }
 
 // OpenAt returns the namespace as it was at a time. The caller must Close the result.
-func (c *Continuous) OpenAt(ctx context.Context, at time.Time, parallelism int) (*Reader, error) {
+func (c *Continuous) OpenAt(ctx context.Context, at time.Time, parallelism int, progress *Progress) (*Reader, error) {
 	p := &pointInTime{location: c, timeMs: uint64(max(at.UnixMilli(), 0)), erasures: erasureSet{}}
 	p.watermarkMs = uint64(max(at.Add(-recordRetention).Truncate(time.Hour).UnixMilli(), 0))
-	if err := p.planStreams(ctx, parallelism); err != nil {
+	if err := p.planStreams(ctx, parallelism, progress); err != nil {
 		return nil, err
 	}
 	// A restore continues an unfinished one only if that has the same files.
@@ -77,7 +77,9 @@ func (c *Continuous) OpenAt(ctx context.Context, at time.Time, parallelism int) 
 	return reader, nil
 }
 
-func (p *pointInTime) planStreams(ctx context.Context, parallelism int) error {
+func (p *pointInTime) planStreams(ctx context.Context, parallelism int, progress *Progress) error {
+	at := convertTime(p.timeMs)
+	progress.StartPhase("find the files for " + FormatTime(at))
 	streams := p.location.listStreams()
 	p.streams = make([]*streamPlan, len(streams))
 	for isFirstAttempt := true; ; isFirstAttempt = false {
@@ -97,11 +99,12 @@ func (p *pointInTime) planStreams(ctx context.Context, parallelism int) error {
 		if err != nil {
 			return err
 		}
-		at := convertTime(p.timeMs)
 		if age := time.Since(at); len(periods) == 0 || at.Before(periods[len(periods)-1].From) || age.Abs() > maxLag {
 			return fmt.Errorf("%w: --at=%s is not in the backup, which can restore %s", ErrInvalidOptions, FormatTime(at),
 				FormatPeriods(periods))
 		}
+		progress.StartPhase(fmt.Sprintf("wait for the continuous backup to reach %s; it has the writes up to %s",
+			FormatTime(at), FormatTime(periods[len(periods)-1].To)))
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)

@@ -97,8 +97,7 @@ func (f *transferFlags) openRestoreSource(ctx context.Context, store objectstore
 		if err != nil {
 			return nil, err
 		}
-		f.progress.StartPhase("find the time in the log")
-		return continuous.OpenAt(ctx, at, f.parallelism)
+		return continuous.OpenAt(ctx, at, f.parallelism, &f.progress)
 	}
 	source, continuous, err := openAnyBackup(ctx, store)
 	if continuous == nil {

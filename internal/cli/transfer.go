@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"time"
 
@@ -123,16 +124,28 @@ func printProgress(ctx context.Context, output io.Writer, progress *backup.Progr
 		if status.Phase == "" {
 			continue
 		}
-		text := status.Phase + ": "
-		if status.Fraction > 0 {
-			text += fmt.Sprintf("%.1f%%, ", 100*status.Fraction)
-		}
-		if text += formatCounts(status.Counts); status.Phase == previous.Phase {
-			text += ", " + formatBytes(float64(status.StoredBytes-previous.StoredBytes)/progressInterval.Seconds()) + "/s"
-		}
-		fmt.Fprintln(output, text)
+		fmt.Fprintln(output, formatProgress(status, previous))
 		previous = status
 	}
+}
+
+// formatProgress omits the figures that are still 0, because a phase that waits or plans has none.
+// previous is the status of progressInterval ago.
+func formatProgress(status, previous backup.Status) string {
+	var figures []string
+	if status.Fraction > 0 {
+		figures = append(figures, fmt.Sprintf("%.1f%%", 100*status.Fraction))
+	}
+	if status.Counts != (backup.Counts{}) {
+		figures = append(figures, formatCounts(status.Counts))
+		if status.Phase == previous.Phase {
+			figures = append(figures, formatBytes(float64(status.StoredBytes-previous.StoredBytes)/progressInterval.Seconds())+"/s")
+		}
+	}
+	if len(figures) == 0 {
+		return status.Phase
+	}
+	return status.Phase + ": " + strings.Join(figures, ", ")
 }
 
 func formatCounts(counts backup.Counts) string {

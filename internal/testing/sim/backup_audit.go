@@ -148,7 +148,7 @@ func (b *BackupAudit) restoreRows(ctx context.Context, location *backup.Continuo
 	if err != nil {
 		return nil, err
 	}
-	source, err := location.OpenAt(ctx, at, 2)
+	source, err := location.OpenAt(ctx, at, 2, &backup.Progress{})
 	if err != nil {
 		return nil, err
 	}

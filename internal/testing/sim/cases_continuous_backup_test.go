@@ -73,7 +73,7 @@ func (b *continuousBackup) restoreAt(at time.Time, workers ...backup.Worker) (st
 		workers = []backup.Worker{{}}
 	}
 	for _, worker := range workers {
-		source, err := b.openLocation().OpenAt(b.t.Context(), at, 4)
+		source, err := b.openLocation().OpenAt(b.t.Context(), at, 4, &backup.Progress{})
 		if err != nil {
 			return "", err
 		}
@@ -445,4 +445,20 @@ func TestContinuousBackupWithAWorkerWhoseClockIsWrong(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRestoreReportsItsWaitForTheContinuousBackup(t *testing.T) {
+	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
+		b := s.newContinuousBackup()
+		defer b.startWorker(backup.ContinuousOptions{})()
+		time.Sleep(30 * time.Second)
+		at, progress := time.Now().Add(10*time.Second), &backup.Progress{}
+		source, err := b.openLocation().OpenAt(t.Context(), at, 4, progress)
+		s.requireNoError(err)
+		defer source.Close()
+		expected := "wait for the continuous backup to reach " + backup.FormatTime(at) + "; it has the writes up to "
+		if phase := progress.GetStatus().Phase; !strings.HasPrefix(phase, expected) {
+			t.Errorf("phase=%q, expected the prefix %q", phase, expected)
+		}
+	})
 }
