@@ -32,6 +32,8 @@ type Status struct {
 	Reporter string `json:"reporter,omitempty"`
 	// MayBeOutdated means that Reporter could not confirm that its cluster state is the current one.
 	MayBeOutdated bool `json:"may_be_outdated,omitempty"`
+	// EntryVersion is the cluster's, or 0 if it is unknown. NewStatus leaves it 0.
+	EntryVersion uint32 `json:"entry_version,omitempty"`
 }
 
 // LostGateway is a gateway that left without draining, and has neither returned nor been dismissed.
@@ -64,6 +66,8 @@ type NodeStatus struct {
 	Condition string `json:"condition"`
 	// ExclusionCause is the fault for which a live node gets no replica, or one only as a repair's last resort.
 	ExclusionCause string `json:"exclusion_cause,omitempty"`
+	// MaxEntryVersion is the highest one of the node's release, or 0 if it is unknown. NewStatus leaves it 0.
+	MaxEntryVersion uint32 `json:"max_entry_version,omitempty"`
 }
 
 // ShardProblem says why a shard is unavailable or under-replicated.
@@ -78,6 +82,9 @@ type SharedZoneShard struct {
 	ShardID uint64 `json:"shard_id"`
 	Zone    string `json:"zone"`
 }
+
+// FormatNodeID returns the NodeStatus.ID of nodeID.
+func FormatNodeID(nodeID uint64) string { return fmt.Sprintf("%016x", nodeID) }
 
 // NewStatus converts status to its JSON form.
 func NewStatus(status *wire.ClusterStatus) Status {
@@ -105,7 +112,7 @@ func NewStatus(status *wire.ClusterStatus) Status {
 			condition = "disk_exhausted"
 		}
 		converted.Nodes = append(converted.Nodes, NodeStatus{
-			ID:             fmt.Sprintf("%016x", entry.Node.GetId()),
+			ID:             FormatNodeID(entry.Node.GetId()),
 			Name:           entry.Node.GetName(),
 			Zone:           entry.Node.GetZone(),
 			Address:        entry.Node.GetAddress(),

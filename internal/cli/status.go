@@ -108,6 +108,9 @@ func newStatusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := flags.addEntryVersions(command.Context(), &status); err != nil {
+				return err
+			}
 			if err := flags.printResult(command.OutOrStdout(), status, formatStatus(status)); err != nil {
 				return err
 			}
@@ -134,17 +137,18 @@ func formatStatus(status admin.Status) string {
 			admin.QuoteIfNeeded(status.Reporter))
 	}
 	// The counts of problems include the metadata shard, so the total does too.
-	fmt.Fprintf(&text, "Shards:   %d (%d unavailable, %d under-replicated): %d for data and 1 for metadata\nGateways: %d (and %d lost)\n\n",
+	fmt.Fprintf(&text, "Shards:   %d (%d unavailable, %d under-replicated): %d for data and 1 for metadata\nGateways: %d (and %d lost)\n",
 		status.ShardCount+1, status.UnavailableShardCount, status.UnderReplicatedShardCount, status.ShardCount, len(status.Gateways), len(status.LostGateways))
+	fmt.Fprintf(&text, "Entry version: %s\n\n", formatEntryVersion(status.EntryVersion))
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NAME\tID\tZONE\tADDRESS\tSTATE\tLIVE\tREPLICAS\tLEADERS\tDISK FREE")
+	fmt.Fprintln(table, "NAME\tID\tZONE\tADDRESS\tSTATE\tLIVE\tREPLICAS\tLEADERS\tDISK FREE\tMAX ENTRY VERSION")
 	for _, node := range status.Nodes {
 		diskFree := "unknown"
 		if node.Live {
 			diskFree = fmt.Sprintf("%.1f GiB", float64(node.DiskFreeBytes)/(1<<30))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%t\t%d\t%d\t%s\n", admin.QuoteIfNeeded(node.Name), node.ID, admin.QuoteIfNeeded(node.Zone), node.Address,
-			node.State, node.Live, node.ReplicaCount, node.LeaderCount, diskFree)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%t\t%d\t%d\t%s\t%s\n", admin.QuoteIfNeeded(node.Name), node.ID, admin.QuoteIfNeeded(node.Zone), node.Address,
+			node.State, node.Live, node.ReplicaCount, node.LeaderCount, diskFree, formatEntryVersion(node.MaxEntryVersion))
 	}
 	_ = table.Flush() // A strings.Builder does not fail.
 	if repair := status.Repair; repair != nil {
@@ -168,6 +172,7 @@ func formatStatus(status admin.Status) string {
 	for _, key := range status.OversizedShardKeys[:min(len(status.OversizedShardKeys), maxPrintedProblemCount)] {
 		fmt.Fprintf(&text, "\n%s", key.Describe())
 	}
+	formatUpgrade(&text, status)
 	formatConditions(&text, status.Nodes)
 	formatLostGateways(&text, status.LostGateways)
 	formatSharedZones(&text, status.SharedZoneShards)

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/kiwave/kvgate/internal/admin"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 func TestStatusShowsNoFreeSpaceFigureForAnUnreachableNode(t *testing.T) {
@@ -39,4 +41,30 @@ func TestCheckServiceFailsOnlyWhileCallsAreRefused(t *testing.T) {
 	address := " --address " + nodes[0].Address()
 	requireResult(t, "status --check-service"+address, exitRefusing, "kvgate node trust-survivors storage-1 storage-2 --accept-data-loss")
 	requireResult(t, "status --output json"+address, exitOK, `"no_quorum"`)
+}
+
+func TestStatusSaysWhetherARollbackIsPossible(t *testing.T) {
+	for expected, maxEntryVersions := range map[string][]uint32{
+		"2 of 3 storage nodes support an entry version above 4. A rollback is possible":         {5, 5, 4},
+		"2 of 3 storage nodes support an entry version above 4. No node of the earlier release": {5, 5, 0},
+	} {
+		status := admin.Status{EntryVersion: 4}
+		for _, version := range maxEntryVersions {
+			status.Nodes = append(status.Nodes, admin.NodeStatus{MaxEntryVersion: version})
+		}
+		if text := formatStatus(status); !strings.Contains(text, expected) {
+			t.Errorf("got\n%s\nexpected %q", text, expected)
+		}
+		for _, status.EntryVersion = range []uint32{0, 5} {
+			if text := formatStatus(status); strings.Contains(text, "Upgrade") {
+				t.Errorf("entry_version=%d: got\n%s\nexpected no upgrade", status.EntryVersion, text)
+			}
+		}
+	}
+}
+
+func TestStatusShowsEntryVersions(t *testing.T) {
+	startTestCluster(t)
+	requireResult(t, "status --wait 30s", exitOK, fmt.Sprintf("Entry version: %d\n", wire.MaxEntryVersion))
+	requireResult(t, "status --output json", exitOK, fmt.Sprintf(`"max_entry_version":%d`, wire.MaxEntryVersion))
 }

@@ -119,6 +119,9 @@ func (m *metrics) register(n *Node) {
 	addGauge("state_bytes", "Disk space of the stored data, without the Raft log.", func() int64 { return int64(n.store.Statistics().DiskBytes) })
 	addGauge("compaction_debt_bytes", "Estimate of the data that waits for compaction.", func() int64 { return int64(n.store.Statistics().CompactionDebtBytes) })
 	addGauge("level0_sublevels", "Sublevels of the LSM tree's level 0.", func() int64 { return int64(n.store.Statistics().Level0SublevelCount) })
+	addGauge("entry_version", "The cluster's entry version as this node knows it. A release with a lower max_entry_version cannot serve.",
+		func() int64 { return int64(n.ClusterState().GetEntryVersion()) })
+	addGauge("max_entry_version", "The highest entry version of this node's release.", func() int64 { return int64(n.config.MaxEntryVersion) })
 	addFlag := func(name, help string, isSet func() bool) {
 		addGauge(name, help, func() int64 {
 			if isSet() {

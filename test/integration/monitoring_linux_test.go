@@ -24,6 +24,7 @@ import (
 
 	"github.com/kiwave/kvgate/client"
 	"github.com/kiwave/kvgate/internal/localcluster"
+	"github.com/kiwave/kvgate/internal/wire"
 )
 
 const (
@@ -105,6 +106,14 @@ func TestMonitoringOfASecureCluster(t *testing.T) {
 		})
 		if count := strings.Count(exposition, "\nkvgate_cluster_shards 4\n"); count != 1 {
 			t.Errorf("%d nodes export kvgate_cluster_shards 4, expected only the metadata leader", count)
+		}
+		if count := strings.Count(exposition, "\nkvgate_build_info{"); count != len(manifest.Nodes) {
+			t.Errorf("%d processes export kvgate_build_info, expected %d", count, len(manifest.Nodes))
+		}
+		for _, name := range []string{"kvgate_storage_entry_version", "kvgate_storage_max_entry_version"} {
+			if series := fmt.Sprintf("\n%s %d\n", name, wire.MaxEntryVersion); !strings.Contains(exposition, series) {
+				t.Errorf("no node exports series=%q", series)
+			}
 		}
 		requireNamedMetricsExported(t, exposition)
 	})

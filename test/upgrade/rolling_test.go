@@ -39,10 +39,12 @@ func TestRollingUpgrade(t *testing.T) {
 	for name, runSteps := range map[string]func(*processCluster){
 		"storage nodes first": func(c *processCluster) {
 			c.replaceProcesses(current, storageNames[:2]...)
+			c.requireStatusVersions(current, previousEntryVersion, storageNames[:2]...)
 			c.requireShardKeyRefused()
 			c.requireCommonWritesRefused()
 			c.replaceProcesses(current, storageNames[2])
 			c.waitForEntryVersion(wire.MaxEntryVersion)
+			c.requireStatusVersions(current, wire.MaxEntryVersion, storageNames...)
 			c.replaceProcesses(current, gatewayNames[0])
 			c.requireShardKeyOnlyOnFirstGateway()
 			c.requireCommonWritesThroughPreviousGateway()
