@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
-	"strings"
 	"sync/atomic"
 
 	"github.com/kiwave/kvgate/internal/transport"
@@ -43,12 +42,8 @@ func (s *credentialSource) loadCredentials() (*tls.Config, string, error) {
 func (s *credentialSource) readFiles(previous *loadedCredentials) (loaded *loadedCredentials, err error) {
 	loaded = &loadedCredentials{token: s.config.Token}
 	if s.config.TokenFile != "" {
-		content, err := os.ReadFile(s.config.TokenFile)
-		if err != nil {
-			return nil, fmt.Errorf("TokenFile: %w", err)
-		}
-		if loaded.token = strings.TrimSpace(strings.TrimPrefix(string(content), "\ufeff")); loaded.token == "" {
-			return nil, fmt.Errorf("TokenFile=%q is empty", s.config.TokenFile)
+		if loaded.token, err = transport.ReadTokenFile(s.config.TokenFile); err != nil {
+			return nil, err
 		}
 	}
 	if len(loaded.token) > transport.MaxTokenBytes {

@@ -164,13 +164,24 @@ var firstLineErrorPattern = regexp.MustCompile(`^yaml: ((?:found|did not find|co
 
 const maxReportedErrorCount = 10
 
-var tabIndentPattern = regexp.MustCompile(`(?m)^ *\t`)
+// syntaxErrorCauses are forms for which the library's error names another line, or no cause.
+var syntaxErrorCauses = []struct {
+	pattern     *regexp.Regexp
+	description string
+}{
+	{regexp.MustCompile(`(?m)^ *\t`), "is indented with a tab, but YAML needs spaces"},
+	{regexp.MustCompile(`(?m)(^ *-?|:)\x{a0}`), "has a no-break space (U+00A0), but YAML needs an ordinary one"},
+	{regexp.MustCompile("(?m)^```"), "is a Markdown code fence"},
+	{regexp.MustCompile(`(?m)^ *//`), "starts with //, but a comment starts with #"},
+}
 
 func rewordError(content []byte, err error) error {
 	typeError, ok := errors.AsType[*yaml.TypeError](err)
 	if !ok {
-		if tab := tabIndentPattern.FindIndex(content); tab != nil && strings.HasPrefix(err.Error(), "yaml:") {
-			return fmt.Errorf("line %d is indented with a tab, but YAML needs spaces (%w)", bytes.Count(content[:tab[0]], []byte("\n"))+1, err)
+		for _, cause := range syntaxErrorCauses {
+			if match := cause.pattern.FindIndex(content); match != nil && strings.HasPrefix(err.Error(), "yaml:") {
+				return fmt.Errorf("line %d %s (%w)", bytes.Count(content[:match[0]], []byte("\n"))+1, cause.description, err)
+			}
 		}
 		if match := firstLineErrorPattern.FindStringSubmatch(err.Error()); match != nil {
 			return errors.New("yaml: line 1: " + match[1])

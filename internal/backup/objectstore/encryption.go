@@ -51,10 +51,15 @@ type encryptedStore struct {
 
 // Encrypt returns store with encryption. keyFile is the content of an age identity file. Its first key encrypts, and each one decrypts.
 func Encrypt(store Store, keyFile []byte) (Store, error) {
-	identities, err := age.ParseIdentities(bytes.NewReader(bytes.TrimPrefix(keyFile, []byte("\ufeff"))))
+	// The library rejects a line with a space at either end.
+	var trimmed bytes.Buffer
+	for line := range bytes.Lines(bytes.TrimPrefix(keyFile, []byte("\ufeff"))) {
+		fmt.Fprintf(&trimmed, "%s\n", bytes.TrimSpace(line))
+	}
+	identities, err := age.ParseIdentities(&trimmed)
 	if err != nil {
 		// The library's error can quote a secret line.
-		return nil, errors.New("expected lines with AGE-SECRET-KEY-, as 'kvgate backup create-key' and age-keygen write them")
+		return nil, errors.New("expected UTF-8 lines with AGE-SECRET-KEY- that end with LF or CRLF, as 'kvgate backup create-key' and age-keygen write them")
 	}
 	encrypted := &encryptedStore{Store: store, identities: identities}
 	switch first := identities[0].(type) {

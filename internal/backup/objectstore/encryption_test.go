@@ -31,7 +31,7 @@ func TestEncryptedStoreShowsPlainContentAndSizes(t *testing.T) {
 	plain, key := directoryStore{root: t.TempDir()}, newKey(t)
 	writer := openEncrypted(t, plain, key)
 	// An editor has saved this file, after a rotation.
-	reader := openEncrypted(t, plain, bytes.ReplaceAll(slices.Concat([]byte("\ufeff"), newKey(t), key), []byte("\n"), []byte("\r\n")))
+	reader := openEncrypted(t, plain, bytes.ReplaceAll(slices.Concat([]byte("\ufeff"), newKey(t), []byte("\n  "), key), []byte("\n"), []byte(" \r\n")))
 	for _, sizeBytes := range []int{0, 1, ageChunkBytes - 1, ageChunkBytes, ageChunkBytes + 1, 3 * ageChunkBytes} {
 		content := bytes.Repeat([]byte("s"), sizeBytes)
 		requireNoError(t, writer.Put(t.Context(), "object", content))

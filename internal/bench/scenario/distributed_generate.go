@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -81,7 +79,7 @@ func newProbeNetwork(files security.Files, credentials *security.Credentials) (t
 	}
 	access, err := files.NewTenantAccess(nil)
 	return transport.NewTLSNetwork(transport.TCP, transport.TLSOptions{GetClientCredentials: func() (*tls.Config, string, error) {
-		token, err := os.ReadFile(files.TokenFile)
-		return access.TLS, strings.TrimSpace(string(token)), err
+		token, err := transport.ReadTokenFile(files.TokenFile)
+		return access.TLS, token, err
 	}}), err
 }

@@ -68,6 +68,10 @@ func readPasswords(path string) (digests [][sha256.Size]byte, err error) {
 	}
 	for index, line := range bytes.Split(bytes.TrimPrefix(content, []byte("\ufeff")), []byte("\n")) {
 		switch password := bytes.TrimSpace(line); {
+		case bytes.Contains(password, []byte{0}):
+			err = cmp.Or(err, fmt.Errorf("%s: line %d is UTF-16 or binary, expected UTF-8", path, index+1))
+		case bytes.Contains(password, []byte("\r")):
+			err = cmp.Or(err, fmt.Errorf("%s: line %d contains a CR, expected lines that end with LF or CRLF", path, index+1))
 		case len(password) == 0 || string(bytes.Fields(password)[0]) == "#":
 			// A generated password may start with "#", so a comment needs a space after it.
 		case len(password) < minPasswordBytes || len(password) > maxPasswordBytes:
