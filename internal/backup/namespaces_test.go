@@ -37,7 +37,7 @@ func TestBackupHasOnlyTheNamespacesOfItsStart(t *testing.T) {
 	}
 }
 
-// Commit bddeed1 wrote this backup after one put through a gateway and one directly to a storage node.
+// Release v0.3.0 wrote this backup after one put through a gateway and one directly to a storage node.
 func TestBackupWithEntriesOfNoNamespaceIsReadable(t *testing.T) {
 	store, err := objectstore.Open("testdata/no_namespace", "")
 	requireNoError(t, err)

@@ -108,7 +108,7 @@ func TestVersionFloorExceedsEarlierRestores(t *testing.T) {
 	}
 }
 
-// Commit bddeed1 wrote this backup after 300 GETEX of 200 KB. Its data file has 72 MB of entries.
+// Release v0.3.0 wrote this backup after 300 GETEX of 200 KB. Its data file has 72 MB of entries.
 func TestDataFileAbove64MiBIsReadable(t *testing.T) {
 	store, err := objectstore.Open("testdata/large_file", "")
 	requireNoError(t, err)

@@ -31,7 +31,7 @@ func computeLogDigest(t *testing.T, entryVersion uint32, seed uint64) uint64 {
 	return digest.Sum64()
 }
 
-// The digests are from release bddeed1, run with this file and log_generator_test.go. After a change to the generator,
+// The digests are from release v0.3.0, run with this file and log_generator_test.go. After a change to the generator,
 // compute them there again. Any other difference means that an old entry has changed its meaning.
 func TestEarlierEntryVersionsKeepTheirResults(t *testing.T) {
 	skipIfShort(t)

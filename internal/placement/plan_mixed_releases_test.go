@@ -10,7 +10,7 @@ import (
 )
 
 // The spare of the source's zone fits the shards without the margin. The node of another zone may be as full, and reports
-// either no growth, as release beb1449a does, or no disk size.
+// either no growth, as release v0.4.0 does, or no disk size.
 func TestShardsKeepTheirZoneBesideNodesOfUnknownSpace(t *testing.T) {
 	for _, test := range []struct{ isRepair, reportsSize bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 )
 
 // OldestRelease is the oldest release whose processes can run beside those of this one. Data of any release opens.
-const OldestRelease = "beb1449a"
+const OldestRelease = "v0.4.0"
 
 // oldestReleaseEntryVersion is the highest entry version of OldestRelease. No earlier release has it.
 const oldestReleaseEntryVersion = EntryVersion4

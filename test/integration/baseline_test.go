@@ -14,7 +14,7 @@ import (
 	"github.com/kiwave/kvgate/internal/testing/simnet"
 )
 
-// testdata/baseline.tar.gz holds three storage directories that commit 967242c2 wrote.
+// testdata/baseline.tar.gz holds three storage directories that release v0.1.0 wrote.
 // Half the rows of storage-2 are in tables from snapshots, and all other data is in Raft logs. The
 // nodes know each other's ports, so they run on an in-memory network.
 func TestBaselineDataDirectoriesOpenWhole(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// startOldServer answers as a storage node of bddeed1 and as a gateway of 8f21311 do. It returns its address.
+// startOldServer answers as a storage node of v0.3.0 and as a gateway of v0.2.0 do. It returns its address.
 func startOldServer(t *testing.T, network transport.Network, address string, state *wire.ClusterState) string {
 	listener, err := network.Listen(address)
 	requireNoError(t, err)
@@ -85,7 +85,7 @@ func TestCommandRefusesAnUnsupportedRelease(t *testing.T) {
 	address := startOldServer(t, transport.TCP, "127.0.0.1:0", &wire.ClusterState{ClusterId: 1})
 	var output bytes.Buffer
 	code := cli.Run(t.Context(), []string{"node", "drain", "old", "--address", address}, nil, &output, &output)
-	if code == 0 || !strings.Contains(output.String(), "run beb1449a everywhere first") {
+	if code == 0 || !strings.Contains(output.String(), "run v0.4.0 everywhere first") {
 		t.Errorf("exit_code=%d and output=%q, expected the upgrade step", code, &output)
 	}
 }

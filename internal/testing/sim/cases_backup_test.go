@@ -193,7 +193,7 @@ func TestBackupHasTheFormatOfTheClustersEntryVersion(t *testing.T) {
 	}
 }
 
-// The release beb1449a does not set AcceptsKeyedRecords, and would omit those records.
+// Release v0.4.0 does not set AcceptsKeyedRecords, and would omit those records.
 func TestEarlierReleaseCannotReadPastKeyedRecord(t *testing.T) {
 	runScenario(t, sim.Options{}, func(t *testing.T, s *scenario) {
 		putSmallValues(s)

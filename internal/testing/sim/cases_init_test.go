@@ -147,7 +147,7 @@ func TestQuarantinedNodeRejoinsWithoutSeeds(t *testing.T) {
 	}, removeSeeds)
 }
 
-// The first state of bddeed1 has no InitialEntryVersion, so a node that receives it later creates no first replica.
+// The first state of v0.3.0 has no InitialEntryVersion, so a node that receives it later creates no first replica.
 func TestCompletingInitOfEarlierReleaseIsNoSuccess(t *testing.T) {
 	runScenario(t, sim.Options{StorageCount: 6, ShardCount: initShardCount}, func(t *testing.T, s *scenario) {
 		s.resetCluster()
