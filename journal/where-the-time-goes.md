@@ -150,3 +150,5 @@ This table has the second, in which it withheld at most 0.05. It is one pair of 
 - The declarations remove a third of the servers' cost on 24 nodes and a tenth on 3, with cache hit ratios of 0.91 and 0.98.
 - `burst` did gain. [In three rounds with little steal time](benchmark-history.md#bursts-against-beb1449a), f1a6f77b had 8 to 27% more goodput and a baseline p99 that was 8 to 43% lower.
   Its refusal p99 rose from 0.45 to 0.8 ms. These runs do not say which change caused either.
+
+[request-path-cost.md](request-path-cost.md) has a later profile for each missed target, and the cause of the higher unloaded cost.
