@@ -99,6 +99,8 @@ The final build ran only at half the scale, on six cores of a busy machine, once
 - Overdue large reads may add 1.2 s of debt, or 38 MiB at the lowest rate, instead of 8 MiB. That is what one queue accepts, and a new action's read can now be overtaken until it is overdue.
 - Beside a second tenant in debt, a tenant regains lookups at half of the rate, and does so at once. The bucket returned none for 0.4 s.
 
+Lookups have since returned to the bucket, and the bound on overdue reads [could not be restored](bugs/relaxed-tests.md#two-bounds-that-the-fair-queue-loosened).
+
 ## Size
 
 The code outside tests grew by about 90 lines, which misses the aim of less code. The named constants of this area went from 24 to 19.
@@ -116,7 +118,7 @@ debt, the server repays all debts in equal parts, and a tenant waits only for it
 | New HTTP connections; TLS handshakes, by remote IP address | Each port | At most half of the CPU time, and on an HTTP port 200 µs of it in the time that one request waits | It waits |
 | Results over 256 KiB | Gateways and storage nodes | 32 KiB in the time that a small request waits for the CPU, and at least 32 MiB/s | The read waits, or is refused at once |
 | Pages of the [change feed](../docs/change-feed.md#limits) | Gateways | One page in the time that one request waits for the CPU | The read waits, or is refused at once |
-| [Lookups](../docs/guarantees.md) without a partition key, which ask every shard | Gateways | 50 a second. A tenant may make 100 at once, or 50 beside another | The lookup is refused |
+| [Lookups](../docs/guarantees.md) without a partition key, which ask every shard | Gateways | 50 a second, from a leaky bucket of 200. A tenant may hold as much of it as is free | The lookup is refused |
 | Pages of key listings, by namespace | Storage nodes | One page at a time per two request workers | The page waits, or is refused at once |
 
 The first four rates follow the delay of other requests, so that work runs at full speed while it delays none.

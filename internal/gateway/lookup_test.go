@@ -75,8 +75,10 @@ func TestOpaqueLookupsAreRateLimited(t *testing.T) {
 		other := newRequest(slices.Repeat([]*wire.Operation{newLookup("id")}, 40)...)
 		other.Tenant = "other"
 		(<-c.startCall(other)).requireCodes(t, slices.Repeat([]wire.Code{wire.CodeOK}, 40)...)
-		// The tenants are repaid equally, so the first gets half of the rate.
-		advanceTime(3 * time.Second / quota.LookupsPerSecond)
-		c.callGateway(newLookup("id"), newLookup("id"), newLookup("id")).requireCodes(t, wire.CodeOK, wire.CodeOK, wire.CodeOverloaded)
+		// The first tenant may hold what is free, which is 40 less than it holds. Each drained lookup gains it 2.
+		advanceTime(20 * time.Second / quota.LookupsPerSecond)
+		c.callGateway(newLookup("id")).requireCodes(t, wire.CodeOverloaded)
+		advanceTime(time.Second / quota.LookupsPerSecond)
+		c.callGateway(newLookup("id")).requireCodes(t, wire.CodeOK)
 	})
 }

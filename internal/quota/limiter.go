@@ -77,7 +77,7 @@ type Limiter struct {
 
 	configuredTenants atomic.Pointer[map[string]*Tenant]
 	hashedTenants     [hashedTenantCount]atomic.Pointer[Tenant]
-	lookups           *Scheduler
+	lookups           lookupQueue
 	isDisabled        bool
 }
 
@@ -89,7 +89,6 @@ func New(limits Limits) *Limiter {
 		limits = Limits{Calls: unlimited, RequestBytes: unlimited, ResponseBytes: unlimited}
 	}
 	l := &Limiter{Calls: NewPool(limits.Calls), Requests: NewPool(limits.RequestBytes), Responses: NewPool(limits.ResponseBytes), isDisabled: isDisabled}
-	l.lookups = NewScheduler(lookupResource)
 	l.configuredTenants.Store(&map[string]*Tenant{})
 	return l
 }

@@ -45,6 +45,8 @@ type Tenant struct {
 	quota atomic.Pointer[namedQuota]
 	// contendedUntil is from monotonic.ConvertToNanos.
 	contendedUntil atomic.Int64
+	// lookupCount is guarded by the mutex of the lookupQueue.
+	lookupCount int
 
 	mutex sync.Mutex
 	// spentCalls is the level of a leaky bucket that drains at the tenant's rate.

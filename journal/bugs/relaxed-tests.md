@@ -17,3 +17,22 @@ The five tests of `kv` that read beside a commit have no bubble, so `make test-r
 
 **Margins.** The concurrency ratio of `TestBurstRecoversUnlessPoolsAreLIFO/SDK` was 1.14 to 1.23 in 43 runs, against 1.3. `TestWritesAreAdmittedAtTheRateThatCompactionsSustain` is seeded, and passed 20 of 20.
 With random seeds, 2 of its 80 cases had a window at 0.77 and 0.78 of the capacity, against 0.8. Both had slow memtables at five times the capacity. That is [an open bug](write-admission-undershoots.md).
+
+## Two bounds that the fair queue loosened
+
+Commit 69048686 moved both kinds of work to [the fair queue](../fair-queue.md#bounds-that-changed), and changed their tests.
+
+**Lookups without a partition key: restored.** The queue gives each further tenant a burst of its own, so 1,000 tenants got 1,347 lookups at once, each a read on every shard. The earlier leaky bucket allows 200
+and is back, with its assertion in `TestOpaqueLookupsAreRateLimited`. `TestLookupsOfManyTenantsShareOneBurst` checks the total.
+
+**Overdue large reads: not restored.** The pacer let 8 MiB and one more read start out of turn, and the queue lets 38 MiB. The reads beyond a lower bound are refused after their whole wait.
+`TestBurstOfLargeScansIsRefusedQuicklyAndEnds` has about 1,140 refusals, and allows a p99 of 100 ms:
+
+| Rule | Runs | Refusals after over 100 ms | Refusal p99 |
+| --- | --- | --- | --- |
+| At most 1.2 s of the tenant's debt (kept) | 4 | 0 | 3.7 to 3.9 ms |
+| At most 0.25 s of it | 4 | 14 to 23 | 1.5 s |
+| The pacer's separate bucket of 8 MiB, drained at 32 MiB/s | 10 | 29 to 38 | 1.5 s |
+
+By reading, the cause is that actions in progress now overtake an accepted read of a new action until it is overdue. That order is what lets actions of many large scans complete.
+`TestExpectedFailureOverdueReadsExceedEightMiB` has the earlier bound, and `TestOverdueWorkStartsUpToABound` the present one.
