@@ -48,7 +48,11 @@ func (e *exchange) readBatch() *problem {
 	if problem := e.checkContentLength("body", maxBatchBodyBytes); problem != nil {
 		return problem
 	}
-	if problem := e.screenRequest(min(max(int(e.request.ContentLength/typicalOperationBytes), 1), wire.MaxBatchOperations)); problem != nil {
+	callCount := min(max(int(e.request.ContentLength/typicalOperationBytes), 1), wire.MaxBatchOperations)
+	if problem := e.screenRequest(callCount); problem != nil {
+		return problem
+	}
+	if problem := e.waitToExecute(callCount); problem != nil {
 		return problem
 	}
 	body := &chargingReader{source: e.openBody(), upload: &e.upload, limitBytes: maxBatchBodyBytes, claimedBytes: int(e.request.ContentLength)}

@@ -49,10 +49,12 @@ type connection struct {
 	capFraction float64
 	// protectedTenant is the tenant within whose share the connection is exempt from eviction, or nil.
 	protectedTenant *quota.Tenant
-	// latestTenant is that of the latest request. isShared is set once there has been another, as on a proxy's connection.
-	latestTenant *quota.Tenant
-	isShared     bool
-	action       inferredAction
+	// latestTenant is that of the latest request, and responseBytes the size of its response.
+	latestTenant  *quota.Tenant
+	responseBytes int
+	// isShared is set once there has been another tenant, as on a proxy's connection.
+	isShared bool
+	action   inferredAction
 	// overdueCount counts the requests from the one at which shouldRetire has first held.
 	overdueCount int
 }

@@ -49,7 +49,8 @@ func startFixtureWithCosts(t *testing.T, options Options, costs simnet.Costs, re
 	network := simnet.New(1)
 	var stack simnet.Stack = network.Host("gateway")
 	if costs != (simnet.Costs{}) {
-		stack = simnet.NewProcessor(stack, costs, 1)
+		processor := simnet.NewProcessor(stack, costs, 1)
+		stack, options.WaitForIdle = processor, processor.WaitForIdle
 	}
 	listener, err := stack.Listen(serverAddress)
 	if err != nil {

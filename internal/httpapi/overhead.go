@@ -10,25 +10,28 @@ import (
 	"github.com/kiwave/kvgate/internal/wire"
 )
 
-// Shedding controls the requests that are served. It cannot control the overhead of a client that ignores it: its
-// connections and its refusals. That work takes turns in fair queues. HTTP/1 carries one request at a time,
-// so a response that waits also keeps the server from reading its connection.
+// Shedding controls how many requests are served. It cannot control the overhead of a client that ignores it: its connections
+// and its refusals. Nor does it order the goroutines of the admitted requests. Each of the three takes turns in a fair queue.
+// HTTP/1 carries one request at a time, so a request that waits also keeps the server from reading its connection.
 
-// The costs are in microseconds of CPU time. journal/http-overhead.md has their measurement and the tuning.
+// The costs are in microseconds of CPU time. journal/http-overhead.md has their measurement.
 const (
-	refusalCost    = 30
+	// requestCost is that of reading a request and writing a short response.
+	requestCost    = 30
 	connectionCost = 60
-	// These apply to a request that is refused only after it has been admitted, or after its body has been decoded.
+	// byteCost is that of decoding a request's body. Passing a response on takes a quarter of it.
+	byteCost = 0.004
+	// executionCost applies to a request that is refused only after it has been admitted.
 	executionCost = 120
-	byteCost      = 0.004
 	// A served request pays for creditRatio refusals of its tenant, and a served connection for as many others. Shedding
 	// thereby controls those too, so a burst of up to ten times the capacity is refused at once, however busy the CPU is.
 	creditRatio = 10
-	// These costs pass in the time that one request waits for the CPU. A refusal that waits delays only its own tenant. A
-	// connection has no tenant until it is accepted, so it waits only when accepting would harm the others more.
+	// refusalWindow passes in the time that one request waits for the CPU, unless the refusals are overdue.
 	refusalWindow    = 50
-	acceptWindow     = 200
 	delaySampleCount = 16
+	// A refusal is overdue after its timeout over overdueDivisor. That leaves time for its client's retries, whereas a
+	// timeout would cost a new connection.
+	overdueDivisor = 4
 )
 
 // unknownTenant is charged for each new connection.
@@ -89,6 +92,28 @@ func (e *exchange) deductAcceptDelay() *problem {
 
 var acceptDelayRefusal = wire.NewRefusal(wire.CodeOverloaded, quota.RetryAfter, "the timeout ended before the connection was accepted")
 
+// waitToExecute precedes the decoding and the execution of about callCount calls. A tenant that has the server to itself
+// never waits, because the rounds would only make its batches smaller. The wait counts as the request's wait for the CPU.
+func (e *exchange) waitToExecute(callCount int) *problem {
+	s, c := e.server, e.connection
+	if e.hasTurn || !s.options.Limiter.IsShared(e.startedAt) {
+		return nil
+	}
+	e.hasTurn = true
+	// The size of the response is unknown, but mostly like that of the connection's previous one.
+	cost := requestCost + byteCost*(float64(max(e.request.ContentLength, 0))+float64(c.responseBytes)/4)
+	if s.executions.TryStart(time.Now(), e.tenant, cost) {
+		return nil
+	}
+	// Requests that will be refused must not delay the admitted ones.
+	if problem := e.screenRequest(callCount); problem != nil {
+		return problem
+	}
+	// A request that gets no turn has no time left, so the executor refuses it.
+	s.executions.Wait(s.draining, quota.Work{Tenant: e.tenant, Cost: cost, MaxWait: e.call.Timeout()})
+	return nil
+}
+
 // waitToRefuse precedes a response that serves nothing. If the port has no room for another waiting connection, it
 // ends the connection instead, so that the client waits to be accepted.
 func (e *exchange) waitToRefuse() {
@@ -101,7 +126,7 @@ func (e *exchange) waitToRefuse() {
 		return
 	}
 	defer e.unprotectConnection()
-	cost := float64(refusalCost)
+	cost := float64(requestCost)
 	if e.isBodyRead {
 		cost += byteCost * float64(max(e.request.ContentLength, 0))
 	}
@@ -111,15 +136,16 @@ func (e *exchange) waitToRefuse() {
 	if e.isLast || e.isRetiring() {
 		cost += connectionCost
 	}
-	if e.connection.isShared {
-		// Other tenants wait for this connection, as they do for a new one.
-		cost *= float64(refusalWindow) / acceptWindow
+	s, work := e.server, quota.Work{Tenant: e.tenant, Cost: cost, MaxWait: e.call.Timeout() / overdueDivisor}
+	wasDelayed := false
+	// Other tenants wait for a shared connection, as they do for a new one.
+	if !e.connection.isShared {
+		_, wasDelayed = s.refusalRate.Wait(s.draining, work)
 	}
-	// A short timeout must not be a way around the queue.
-	maxWait := max(e.call.Timeout()-time.Since(e.startedAt), quota.MaxAcceptedWait)
-	s := e.server
-	_, hasWaited := s.refusals.Wait(s.draining, quota.Work{Tenant: e.tenant, Cost: cost, MaxWait: maxWait})
-	if hasWaited {
+	// A short timeout must not be a way around both queues.
+	work.MaxWait = max(e.call.Timeout()-time.Since(e.startedAt), quota.MaxAcceptedWait)
+	_, hasWaited := s.refusals.Wait(s.draining, work)
+	if wasDelayed || hasWaited {
 		// A waiting connection adds no concurrency, so the wait must not count toward its rebalancing.
 		e.connection.lastRequestAt = time.Now()
 	}
@@ -133,6 +159,7 @@ func (e *exchange) refundOverhead() {
 	}
 	// The transfer of a large response has used that credit.
 	if e.download.charge.Size() == 0 {
-		s.refusals.Refund(e.tenant, creditRatio*refusalCost)
+		s.refusalRate.Refund(e.tenant, creditRatio*requestCost)
+		s.refusals.Refund(e.tenant, creditRatio*requestCost)
 	}
 }

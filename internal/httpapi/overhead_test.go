@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,7 +25,7 @@ const (
 	lightHeader = "Kvgate-Tenant: light"
 )
 
-// floodCosts make a request cost the modelled CPU 200 µs, which is far above refusalCost and keeps the tests short.
+// floodCosts make a request cost the modelled CPU 200 µs, which is far above requestCost and keeps the tests short.
 var floodCosts = simnet.Costs{Call: 100 * time.Microsecond, Kilobyte: time.Microsecond}
 
 // startRefusing starts a server with a modelled CPU that refuses the tenant "heavy", and counts those refusals.
@@ -196,14 +195,11 @@ func TestFloodBeyondTheConnectionLimitLeavesOtherTenantsTheirConnections(t *test
 	})
 }
 
-// The highest rate of accepts follows GOMAXPROCS, so the test fixes that while the server starts.
 func TestIdleServerAcceptsAtOnceAfterAStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		processorCount := runtime.GOMAXPROCS(8)
-		f := startFixture(t, Options{}, nil)
-		runtime.GOMAXPROCS(processorCount)
-		for range 4 * delaySampleCount {
-			f.server.cpuDelay.addSample(time.Now(), time.Second)
+		f := startFixture(t, newBusyOptions(t, time.Now().Add(time.Second)), nil)
+		for range 100 {
+			_ = f.dialServer().Close()
 		}
 		time.Sleep(time.Second)
 		requireMaxDuration(t, "a call behind 1,000 silent connections", 20*time.Millisecond, func() {
@@ -281,7 +277,7 @@ func TestWaitToRefuseIsNoQueueDelay(t *testing.T) {
 			return respondWith(&wire.Result{Value: []byte("7"), Version: 1})(request)
 		}), Options{})
 		defer server.Close()
-		server.refusals.TryStart(time.Now(), server.options.Limiter.GetTenant("heavy"), 1e12)
+		server.refusalRate.TryStart(time.Now(), server.options.Limiter.GetTenant("heavy"), 1e12)
 		go func() { _ = server.Serve(stampedListener{listener, sentAt}) }()
 		connection := (&fixture{t: t, host: network.Host("client")}).dialServer()
 		connection.writeText(formatHead(testGetLine, 0, heavyHeader) + formatHead(testGetLine, 0, lightHeader))
@@ -303,6 +299,14 @@ func (f *busyFleet) GetQueueDelay(now time.Time) time.Duration {
 	return min(max(f.busyUntil.Sub(now), 0), quota.MaxOverheadDelay)
 }
 
+// newBusyOptions adds rounds that take as long as that wait.
+func newBusyOptions(t *testing.T, busyUntil time.Time) Options {
+	// The last round outlasts the server.
+	t.Cleanup(func() { time.Sleep(time.Second) })
+	fleet := &busyFleet{busyUntil: busyUntil}
+	return Options{Fleet: fleet, WaitForIdle: func() { time.Sleep(fleet.GetQueueDelay(time.Now())) }}
+}
+
 func TestBurstOnABusyGatewayIsRefusedAtOnce(t *testing.T) {
 	for name, burst := range map[string]struct {
 		load        int64
@@ -311,7 +315,7 @@ func TestBurstOnABusyGatewayIsRefusedAtOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var requestCount atomic.Int64
-				f := startFixture(t, Options{Fleet: &busyFleet{busyUntil: time.Now().Add(time.Hour)}}, func(request *wire.Request) *wire.Response {
+				f := startFixture(t, newBusyOptions(t, time.Now().Add(time.Hour)), func(request *wire.Request) *wire.Response {
 					if requestCount.Add(1)%burst.load == 1 {
 						return respondWith(&wire.Result{Version: 1})(request)
 					}
@@ -352,7 +356,7 @@ func TestNewConnectionsDoNotWaitAfterTheOverload(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Second) })
 		overloadEnd := time.Now().Add(3 * time.Second)
-		f := startFixture(t, Options{Fleet: &busyFleet{busyUntil: overloadEnd}}, func(request *wire.Request) *wire.Response {
+		f := startFixture(t, newBusyOptions(t, overloadEnd), func(request *wire.Request) *wire.Response {
 			if time.Sleep(5 * time.Millisecond); time.Now().After(overloadEnd) {
 				return respondWith(&wire.Result{Version: 1})(request)
 			}

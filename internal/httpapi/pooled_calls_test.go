@@ -42,7 +42,7 @@ func TestPooledCallsDoNotWaitWhileRefusalsDoNoHarm(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var requestCount atomic.Int64
-				options := Options{Fleet: &busyFleet{busyUntil: time.Now().Add(server.busyDuration)}}
+				options := newBusyOptions(t, time.Now().Add(server.busyDuration))
 				f := startFixture(t, options, func(request *wire.Request) *wire.Response {
 					time.Sleep(server.serviceTime)
 					if requestCount.Add(1)%server.servedPeriod == 1 {

@@ -132,6 +132,7 @@ func (e *exchange) sendBytes(data []byte) {
 		e.isBroken, e.isLast = true, true
 	}
 	e.connection.writtenAt = time.Now()
+	e.responseBytes += len(data)
 }
 
 func (e *exchange) writeProblem(problem *problem) {

@@ -74,6 +74,8 @@ type Options struct {
 	CheckAnonymous func(*http.Request) *wire.Result
 	// Changes serves /v1/changes. Without it, that path does not exist.
 	Changes ChangeReader
+	// WaitForIdle paces the work that takes turns. It may be nil.
+	WaitForIdle quota.IdleWaiter
 	// Fleet may be nil.
 	Fleet  Fleet
 	Logger *slog.Logger
@@ -98,9 +100,9 @@ type Server struct {
 	connections        map[*connection]struct{}
 	// removed wakes Shutdown.
 	removed chan struct{}
-	// refusals and accepts are nil without overload protection.
-	refusals, accepts *quota.Scheduler
-	cpuDelay          delayMeter
+	// These are nil without overload protection.
+	accepts, executions, refusals, refusalRate *quota.Scheduler
+	cpuDelay                                   delayMeter
 	// patterns maps each *quota.Tenant to its *callPattern.
 	patterns sync.Map
 	// acceptResumedAt is the end of the accept loop's latest wait for a turn. Only that loop uses it.
@@ -127,8 +129,10 @@ func NewServer(executor Executor, options Options) *Server {
 	s.removed = make(chan struct{}, 1)
 	s.draining, s.startDrain = context.WithCancel(context.Background())
 	if !options.Limiter.IsDisabled() {
-		s.refusals = quota.NewScheduler(quota.NewOverheadResource(refusalWindow, s.getCPUDelay))
-		s.accepts = quota.NewConnectionScheduler(acceptWindow, s.getCPUDelay)
+		s.accepts = quota.NewConnectionScheduler(options.WaitForIdle)
+		s.executions = quota.NewExecutionScheduler(options.WaitForIdle)
+		s.refusalRate = quota.NewScheduler(quota.NewOverheadResource(refusalWindow, s.getCPUDelay))
+		s.refusals = quota.NewRefusalScheduler(options.WaitForIdle)
 	}
 	options.Limiter.Requests.AddEvictor(s.uploads.evictSlowConnections)
 	options.Limiter.Responses.AddEvictor(s.downloads.evictSlowConnections)
@@ -172,7 +176,7 @@ func (e *exchange) finishRequest(respond func() *problem) {
 	if e.tenant != nil {
 		c.headerCharge.Tenant = &e.tenant.Requests
 		c.isShared = c.isShared || c.latestTenant != nil && c.latestTenant != e.tenant
-		c.latestTenant = e.tenant
+		c.latestTenant, c.responseBytes = e.tenant, e.responseBytes
 	}
 	if e.recordStep(); !e.isRefused {
 		e.refundOverhead()
@@ -204,11 +208,14 @@ type exchange struct {
 	// hasExecuted is set by the first of a scan's rounds, the only one that has waited in a queue.
 	hasExecuted bool
 	wasAdmitted bool
+	// hasTurn is set by waitToExecute.
+	hasTurn bool
 	// startWait is set from trySuspend until suspend.
 	startWait func(resume func(respond func() *problem))
 
 	responseHead
-	fieldBuffer [64]byte
+	fieldBuffer   [64]byte
+	responseBytes int
 	// isBroken means that the client is gone.
 	isBroken         bool
 	upload, download transfer
@@ -256,6 +263,9 @@ func (e *exchange) executeCall() (*wire.Response, *problem) {
 		return nil, newResultProblem(connectionShareRefusal, nil)
 	}
 	defer e.unprotectConnection()
+	if problem := e.waitToExecute(1); problem != nil {
+		return nil, problem
+	}
 	ctx := e.grant.GetContext()
 	isFirstRound := !e.hasExecuted
 	if isFirstRound {

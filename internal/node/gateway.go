@@ -112,7 +112,7 @@ func (g *Gateway) start(config GatewayConfig) error {
 			return err
 		}
 		config.HTTP.Logger, config.HTTP.Fleet, config.HTTP.Limiter = g.logger, g.gateway, g.gateway.Limiter()
-		config.HTTP.Changes = g.gateway
+		config.HTTP.Changes, config.HTTP.WaitForIdle = g.gateway, transport.FindIdleWaiter(g.plainNetwork)
 		config.HTTP.CheckAnonymous = g.credentials.CheckBrowserAccess
 		g.httpServer = httpapi.NewServer(g.gateway, config.HTTP)
 		listener = transport.AddTimestamps(listener)

@@ -123,6 +123,7 @@ func (s *Sidecar) startHTTP(config SidecarConfig) error {
 	}
 	options.Changes = s.upstream
 	options.MaxWaitingReads = fdlimit.SidecarWaits.GetCount()
+	options.WaitForIdle = transport.FindIdleWaiter(s.plainNetwork)
 	s.httpServer, s.httpAddress = httpapi.NewServer(s.upstream, options), address
 	listener = addTLS(transport.AddTimestamps(listener), s.credentials.NewServerTLS(), fdlimit.HTTPPort, s.httpServer.GetHandshakeScheduler())
 	s.startServing(s.httpServer.Serve, listener)

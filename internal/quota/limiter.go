@@ -18,6 +18,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/kiwave/kvgate/internal/monotonic"
 )
 
 // The values of Refusal.Cause. They are fit for metric labels.
@@ -30,6 +32,9 @@ const (
 
 // RetryAfter is the hint of a refusal for a full pool.
 const RetryAfter = 100 * time.Millisecond
+
+// sharingPeriod spans the gap between two requests of a small tenant on one server of a large fleet.
+const sharingPeriod = 10 * time.Second
 
 // Limits are the sizes of a server's pools.
 type Limits struct {
@@ -78,7 +83,10 @@ type Limiter struct {
 	configuredTenants atomic.Pointer[map[string]*Tenant]
 	hashedTenants     [hashedTenantCount]atomic.Pointer[Tenant]
 	lookups           lookupQueue
-	isDisabled        bool
+	// latestTenant has the latest reservation, and tenantChangedAt is when it has last changed, from monotonic.ConvertToNanos.
+	latestTenant    atomic.Pointer[Tenant]
+	tenantChangedAt atomic.Int64
+	isDisabled      bool
 }
 
 // New returns a limiter that holds nothing. limits must be valid.
@@ -151,7 +159,18 @@ func (l *Limiter) Reserve(now time.Time, request Request, reservation *Reservati
 		return refusal
 	}
 	r.request = request
+	if previous := l.latestTenant.Load(); previous != tenant {
+		if l.latestTenant.Store(tenant); previous != nil {
+			l.tenantChangedAt.Store(monotonic.ConvertToNanos(now))
+		}
+	}
 	return nil
+}
+
+// IsShared reports whether more than one tenant has made reservations in the last sharingPeriod.
+func (l *Limiter) IsShared(now time.Time) bool {
+	changedAt := l.tenantChangedAt.Load()
+	return changedAt != 0 && monotonic.ConvertToNanos(now)-changedAt < int64(sharingPeriod)
 }
 
 // GetBytes returns the size of the request.

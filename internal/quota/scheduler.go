@@ -10,7 +10,7 @@ import (
 	"github.com/kiwave/kvgate/internal/admission/fairqueue"
 )
 
-// dispatchPeriod is the time between two rounds of a Scheduler while work waits. Each round costs a wake-up.
+// dispatchPeriod is the length of a round without Resource.WaitForRound. Each round costs a wake-up.
 const dispatchPeriod = 2 * time.Millisecond
 
 // MaxAcceptedWait is the longest predicted wait for one turn that is accepted at any timeout. It is the accepted wait at the
@@ -32,21 +32,26 @@ type Resource struct {
 	Burst float64
 	// SlotCount, unless 0, bounds the work that has started and has not called Scheduler.ReleaseSlot.
 	SlotCount int
+	// IsNewestFirst reverses the order of each tenant's work.
+	IsNewestFirst bool
+	// WaitForRound, unless nil, blocks until the next round, and returns the cost that this repays besides the rate.
+	// tenantCount is the number of tenants that are in debt or wait.
+	WaitForRound func(tenantCount int) float64
 }
 
 // A Scheduler runs a fairqueue.Queue on the clock. A nil Scheduler delays nothing. It is safe for concurrent use.
 type Scheduler struct {
 	resource Resource
 
-	mutex         sync.Mutex
-	queue         fairqueue.Queue
-	usedSlotCount int
-	isTimerSet    bool
+	mutex            sync.Mutex
+	queue            fairqueue.Queue
+	usedSlotCount    int
+	isRoundScheduled bool
 	// slowestRate is the lowest recent rate. It grows by at most the factor e in MaxAcceptedWait.
 	slowestRate float64
 	advancedAt  time.Time
-	// enqueuedAt is when work has last had to wait, or nil.
-	enqueuedAt atomic.Pointer[time.Time]
+	// delayedAt is the latest time at which work has waited through rounds of dispatchPeriod or more in all, or nil.
+	delayedAt atomic.Pointer[time.Time]
 }
 
 // Work is a request for a turn. Tenant is any comparable value.
@@ -67,7 +72,8 @@ type waiter struct {
 
 // NewScheduler returns a scheduler whose tenants have no debt.
 func NewScheduler(resource Resource) *Scheduler {
-	return &Scheduler{resource: resource, queue: fairqueue.Queue{Burst: resource.Burst}, slowestRate: math.Inf(1)}
+	queue := fairqueue.Queue{Burst: resource.Burst, IsNewestFirst: resource.IsNewestFirst}
+	return &Scheduler{resource: resource, queue: queue, slowestRate: math.Inf(1)}
 }
 
 func (s *Scheduler) advanceLocked(now time.Time) {
@@ -160,8 +166,7 @@ func (s *Scheduler) enqueueLocked(work Work, resume func(isTurn bool)) (expiry *
 	})
 	entry.Value = waiter{resume, expiry}
 	s.queue.Push(entry)
-	s.enqueuedAt.Store(new(time.Now()))
-	s.setTimerLocked()
+	s.scheduleRoundLocked(time.Now())
 	return expiry
 }
 
@@ -189,35 +194,48 @@ func (s *Scheduler) Wait(ctx context.Context, work Work) (isTurn, hasWaited bool
 	}
 }
 
-// IsDelaying reports whether any work has had to wait in the last MaxAcceptedWait.
+// IsDelaying reports whether work has had to wait for a dispatchPeriod or more in the last MaxAcceptedWait.
 func (s *Scheduler) IsDelaying(now time.Time) bool {
 	if s == nil {
 		return false
 	}
-	enqueuedAt := s.enqueuedAt.Load()
-	return enqueuedAt != nil && now.Sub(*enqueuedAt) < MaxAcceptedWait
+	delayedAt := s.delayedAt.Load()
+	return delayedAt != nil && now.Sub(*delayedAt) < MaxAcceptedWait
 }
 
 // ReleaseSlot ends work that has started, if the resource has a SlotCount.
 func (s *Scheduler) ReleaseSlot() {
 	s.mutex.Lock()
 	s.usedSlotCount--
-	s.dispatchAndUnlock()
+	s.dispatchAndUnlock(time.Now())
 }
 
-func (s *Scheduler) setTimerLocked() {
-	if s.isTimerSet || s.queue.CountWaiting() == 0 || !s.hasFreeSlotLocked() {
+// scheduleRoundLocked makes the next round follow, if work waits for one. startedAt is when the first of these rounds began.
+func (s *Scheduler) scheduleRoundLocked(startedAt time.Time) {
+	if s.isRoundScheduled || s.queue.CountWaiting() == 0 || !s.hasFreeSlotLocked() {
 		return
 	}
-	s.isTimerSet = true
-	time.AfterFunc(dispatchPeriod, func() {
-		s.mutex.Lock()
-		s.isTimerSet = false
-		s.dispatchAndUnlock()
-	})
+	s.isRoundScheduled = true
+	if waitForRound := s.resource.WaitForRound; waitForRound != nil {
+		tenantCount := s.queue.CountTenants()
+		go func() { s.finishRound(startedAt, waitForRound(tenantCount)) }()
+		return
+	}
+	s.delayedAt.Store(new(s.advancedAt))
+	time.AfterFunc(dispatchPeriod, func() { s.finishRound(startedAt, 0) })
 }
 
-func (s *Scheduler) dispatchAndUnlock() {
+func (s *Scheduler) finishRound(startedAt time.Time, repaidCost float64) {
+	s.mutex.Lock()
+	s.isRoundScheduled = false
+	if now := time.Now(); now.Sub(startedAt) >= dispatchPeriod {
+		s.delayedAt.Store(&now)
+	}
+	s.queue.Repay(repaidCost)
+	s.dispatchAndUnlock(startedAt)
+}
+
+func (s *Scheduler) dispatchAndUnlock(startedAt time.Time) {
 	s.advanceLocked(time.Now())
 	var started []waiter
 	for s.hasFreeSlotLocked() {
@@ -228,10 +246,13 @@ func (s *Scheduler) dispatchAndUnlock() {
 		s.usedSlotCount++
 		started = append(started, entry.Value.(waiter))
 	}
-	s.setTimerLocked()
 	s.mutex.Unlock()
 	for _, current := range started {
 		current.expiry.Stop()
 		current.resume(true)
 	}
+	// The round includes the work that has just started.
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.scheduleRoundLocked(startedAt)
 }

@@ -75,3 +75,29 @@ func TestOverdueWorkStartsUpToABound(t *testing.T) {
 		}
 	})
 }
+
+func TestConnectionsStartNewestFirstInRounds(t *testing.T) {
+	for roundTime, isDelaying := range map[time.Duration]bool{10 * time.Microsecond: false, dispatchPeriod: true} {
+		synctest.Test(t, func(t *testing.T) {
+			const workCount = 10
+			s, startedAt := NewConnectionScheduler(func() { time.Sleep(roundTime) }), time.Now()
+			for s.TryStart(startedAt, "host", roundCost) {
+			}
+			started := make(chan int, workCount)
+			for index := range workCount {
+				s.Enqueue(Work{Tenant: "host", Cost: roundCost, MaxWait: time.Second}, func(bool) { started <- index })
+			}
+			for expected := workCount - 1; expected >= 0; expected-- {
+				if index := <-started; index != expected {
+					t.Errorf("index=%d has started, expected %d", index, expected)
+				}
+			}
+			if roundCount := time.Since(startedAt) / roundTime; roundCount < workCount*3/4 || roundCount > workCount {
+				t.Errorf("round_count=%d, expected about %d", roundCount, workCount)
+			}
+			if s.IsDelaying(time.Now()) != isDelaying {
+				t.Errorf("is_delaying=%t after rounds of %s", !isDelaying, roundTime)
+			}
+		})
+	}
+}

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/fdlimit"
-	"github.com/kiwave/kvgate/internal/quota"
 )
 
 // Each stalled connection is opened again when the server closes it, and there are more than the port admits.
@@ -63,15 +62,13 @@ func checkRenewedHandshakes(t *testing.T, host string, input []byte, maxConnecti
 	})
 }
 
-// The scheduler allows 100 handshakes a second.
 func TestBacklogOfHandshakesDelaysNoNewOneAndEnds(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		secured := newTLSFixture(t)
 		listener, err := f.network.Host("server").Listen(serverAddress)
 		requireError(t, err, nil)
 		defer listener.Close()
-		scheduler := quota.NewConnectionScheduler(handshakeCost, func(time.Time) time.Duration { return 10 * time.Millisecond })
-		go serveTLSEcho(NewTLSListener(listener, secured.server, fdlimit.HTTPPort, scheduler))
+		go serveTLSEcho(NewTLSListener(listener, secured.server, fdlimit.HTTPPort, newSlowHandshakeScheduler()))
 		var backlog []net.Conn
 		for range 1000 {
 			backlog = append(backlog, f.sendUnauthenticated(partialHello))

@@ -45,7 +45,7 @@ type handshakeLimiter struct {
 
 func newHandshakeLimiter(listener net.Listener, share fdlimit.Share, scheduler *quota.Scheduler) *handshakeLimiter {
 	if scheduler == nil {
-		scheduler = quota.NewConnectionScheduler(0, nil)
+		scheduler = quota.NewConnectionScheduler(nil)
 	}
 	return &handshakeLimiter{
 		hostQueue: newHostQueue(listener, share.GetUncappedCount()),

@@ -11,12 +11,18 @@ import (
 	"github.com/kiwave/kvgate/internal/quota"
 )
 
+// newSlowHandshakeScheduler allows 125 handshakes a second.
+func newSlowHandshakeScheduler() *quota.Scheduler {
+	resource := quota.NewOverheadResource(handshakeCost, func(time.Time) time.Duration { return quota.MaxOverheadDelay })
+	resource.IsNewestFirst = true
+	return quota.NewScheduler(resource)
+}
+
 // startHandshakeFlood has floodCount connections of the host "flood" wait at a server that allows 125 handshakes a second.
 func (f *fixture) startHandshakeFlood(secured *tlsFixture, maxOpenCount, floodCount int) (*hostQueue, []net.Conn) {
 	base, err := f.network.Host("server").Listen(serverAddress)
 	requireError(f.t, err, nil)
-	scheduler := quota.NewConnectionScheduler(handshakeCost, func(time.Time) time.Duration { return quota.MaxOverheadDelay })
-	listener := NewTLSListener(base, secured.server, fdlimit.HTTPPort, scheduler).(*streamListener)
+	listener := NewTLSListener(base, secured.server, fdlimit.HTTPPort, newSlowHandshakeScheduler()).(*streamListener)
 	listener.maxOpenCount = maxOpenCount
 	f.t.Cleanup(func() { _ = listener.Close() })
 	go serveTLSEcho(listener)

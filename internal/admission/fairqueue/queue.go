@@ -86,11 +86,14 @@ func (f *flow) getBacklog() float64 { return max(f.debt+f.inProgress.waitingCost
 
 // Advance repays the debts for the time since the previous call, at ratePerSecond.
 func (q *Queue) Advance(now time.Time, ratePerSecond float64) {
-	if !now.After(q.advancedAt) {
-		return
+	if now.After(q.advancedAt) {
+		q.Repay(now.Sub(q.advancedAt).Seconds() * ratePerSecond)
+		q.advancedAt = now
 	}
-	budget := now.Sub(q.advancedAt).Seconds() * ratePerSecond
-	q.advancedAt = now
+}
+
+// Repay divides budget equally among the debts.
+func (q *Queue) Repay(budget float64) {
 	// Each round after the first divides what the smaller debts have left.
 	for debtorCount, previousCount := len(q.flows), 0; debtorCount > 0 && debtorCount != previousCount; {
 		quantum := budget / float64(debtorCount)
@@ -208,6 +211,9 @@ func (q *Queue) Pop() *Entry {
 
 // CountWaiting returns the number of entries that wait.
 func (q *Queue) CountWaiting() int { return q.waitingCount }
+
+// CountTenants returns the number of tenants that are in debt or wait.
+func (q *Queue) CountTenants() int { return len(q.flows) }
 
 // PredictCost returns how much must be repaid, to all tenants, before a further entry of tenant can start.
 func (q *Queue) PredictCost(tenant any, isInProgress bool) (totalCost float64) {

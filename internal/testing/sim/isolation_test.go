@@ -119,7 +119,7 @@ func (f *isolationFixture) startFlood(tenant string, connectionCount int) *atomi
 }
 
 // The gateway is the bottleneck. Every quiet action must succeed, also in the first second of the flood, whose
-// latency is the subject of TestExpectedFailureStartOfFloodDelaysOtherTenant.
+// latency has a stricter bound in TestExpectedFailureStartOfFloodDelaysOtherTenant.
 func TestFloodSparesOtherCalls(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the simulation takes minutes with the race detector")
@@ -142,7 +142,9 @@ func TestFloodSparesOtherCalls(t *testing.T) {
 				}
 				baseline := f.runQuietActions(3 * time.Second)
 				servedCount := f.startFlood(flood.tenant, flood.connectionCount)
-				f.runQuietActions(time.Second)
+				if p99 := f.runQuietActions(time.Second); p99 > 6*baseline {
+					t.Errorf("p99=%s in the first second, expected at most 6 times %s", p99, baseline)
+				}
 				servedCount.Store(0)
 				if p99 := f.runQuietActions(2 * time.Second); p99 > 2*baseline || servedCount.Load() == 0 {
 					t.Errorf("p99=%s and %d reads of the flood were served, expected at most twice %s and some", p99, servedCount.Load(), baseline)
@@ -152,7 +154,7 @@ func TestFloodSparesOtherCalls(t *testing.T) {
 	}
 }
 
-// The flood's 500 first requests are in the gateway's queue before anything is shed.
+// While the flood connects, each round of the gateway has new connections, admitted requests and refusals.
 func TestExpectedFailureStartOfFloodDelaysOtherTenant(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the simulation takes minutes with the race detector")

@@ -59,6 +59,13 @@ func (p *Processor) chargeCall(sizeBytes int) time.Duration {
 	return p.addWorkLocked(time.Duration(p.random.ExpFloat64()*float64(p.costs.Call)) + p.costs.Kilobyte*time.Duration(sizeBytes)/1000)
 }
 
+// WaitForIdle is a quota.IdleWaiter.
+func (p *Processor) WaitForIdle() {
+	// Virtual time passes only after the goroutines that the caller has woken have added their work.
+	time.Sleep(time.Microsecond)
+	time.Sleep(p.chargeCall(0))
+}
+
 // Dial implements transport.Network.
 func (p *Processor) Dial(ctx context.Context, address string) (net.Conn, error) {
 	return p.wrapConn(p.host.Dial(ctx, address))
