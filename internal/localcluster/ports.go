@@ -65,6 +65,9 @@ func checkTCPPort(port int) error {
 func reservePorts(ctx context.Context, basePort, portCount int) (int, portReservation, error) {
 	var reservation portReservation
 	var err error
+	if port, parseErr := strconv.Atoi(os.Getenv("TAIL_BASE_PORT")); parseErr == nil {
+		basePort = port
+	}
 	if basePort != 0 {
 		err = retryFor(ctx, releaseTimeout, func() error {
 			reservation, err = tryReservePorts(basePort, portCount)

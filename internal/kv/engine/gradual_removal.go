@@ -1,5 +1,7 @@
 package engine
 
+import "github.com/kiwave/kvgate/internal/tailprobe"
+
 import (
 	"strings"
 	"syscall"
@@ -23,6 +25,7 @@ type gradualRemovalFS struct {
 
 // Remove returns once the space is free. Pebble calls it for a table only after it has closed the table's readers.
 func (fs gradualRemovalFS) Remove(name string) error {
+	defer tailprobe.RecordSlow("rm", time.Now())
 	if info, err := fs.Stat(name); err != nil || info.Size() <= removalStepBytes || !strings.HasSuffix(name, ".sst") {
 		return fs.FS.Remove(name)
 	}
