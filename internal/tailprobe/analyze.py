@@ -26,6 +26,7 @@ try:
     burst = report['bursts'][0]
     if os.environ.get('SKIP'): skip = (origin + (burst['start_seconds'] - .2) * 1e6, origin + (burst['end_seconds'] + 1.5) * 1e6)
 except Exception as error: print(repr(error), open(directory + '/log').read()[-400:])
+if os.environ.get('FROM'): skip = (origin, origin + float(os.environ['FROM']) * 1e6)
 def is_kept(at): return at > origin and not skip[0] < at < skip[1]
 actions = sorted(a for a in actions if is_kept(a[0])); starts = [a[0] for a in actions]
 last = actions[-1][0] - 10**6; hedges.sort()
@@ -55,20 +56,20 @@ def read_samples(cpu):
     return samples, leaves
 parts = multiprocessing.get_context('fork').Pool(last_cpu - first_cpu + 1).map(read_samples, range(first_cpu, last_cpu + 1))
 samples = sorted(s for p in parts for s in p[0]); times = [s[0] for s in samples]
-width = max((last_cpu - first_cpu + 1) // 3, 1)
+width = max((last_cpu - first_cpu + 1) // len(nodes), 1)
 def slice_samples(begin, end): return samples[bisect.bisect(times, begin):bisect.bisect(times, end)]
-def compute_shares(begin, end): return Counter({k: v * 4000 / (end - begin) / 3 for k, v in Counter(s[2] for s in slice_samples(begin, end)).items()})
+def compute_shares(begin, end): return Counter({k: v * 4000 / (end - begin) / len(nodes) for k, v in Counter(s[2] for s in slice_samples(begin, end)).items()})
 def slice_actions(begin, end): return actions[bisect.bisect(starts, begin):bisect.bisect(starts, end)]
 share = compute_shares(origin, last)
 print('cpu%', *(f'{k}{100 * v:.0f}' for k, v in share.most_common() if v > .005))
-print(*(f'{k}:{v * 4e5 / 3 / (last - origin):.1f}' for k, v in sum((p[1] for p in parts), Counter()).most_common(6)))
+print(*(f'{k}:{v * 4e5 / len(nodes) / (last - origin):.1f}' for k, v in sum((p[1] for p in parts), Counter()).most_common(6)))
 windows = {at: quantile([a[1] for a in slice_actions(at, at + 2e6)], .99) / 1000 for at in range(origin, last - 10**6, 2 * 10**6) if slice_actions(at, at + 2e6)}
 median = quantile(list(windows.values()), .5)
 print(f'windows={len(windows)} median={median:.1f} over={sum(v > 1.5 * median for v in windows.values())} failed={sum(a[1] == 999000 for a in actions)}', *(f'{windows.get(at, 0):.0f}' for at in range(origin, last - 10**6, 2 * 10**6)))
-print('t n p50/p99 steal wMB/s freeGB depth debt budget behind | idle comp flush pread drain % !')
+print('t n p50/p99 steal wMB/s freeGB depth debt budget behind debtMB | idle comp flush pread drain % !')
 for at in range(origin, last - 10**6, step * 10**6):
     end = min(at + step * 1e6, last); values, shares = [a[1] / 1000 for a in slice_actions(at, end)], compute_shares(at, end)
-    means = [[v for t, v in gauges[g] if at < t < end] or [0] for g in ('depth', 'debt', 'budget', 'behind')]
+    means = [[v for t, v in gauges[g] if at < t < end] or [0] for g in ('depth', 'debt', 'budget', 'behind', 'debtMB')]
     print(f'{(at - origin) / 1e6:.0f} {len(values) / step:.0f} {quantile(values, .5):.0f}/{quantile(values, .99):.0f} {subtract(1, at, end) / 100:.1f} {subtract(3, at, end) * 512 / (end - at):.0f} {system[bisect.bisect(system_times, at)][5] >> 20}',
         *(f'{sum(m) / len(m):.0f}' for m in means), '|', *(f'{100 * shares[k]:.0f}' for k in ('idle', 'comp', 'flush', 'pread', 'drain')), *(f'{100 * sum(v for k, v in shares.items() if k[0] == c):.0f}' for c in '%!'))
 for kind in ('sy', 'tsy', 'rm', 'dr', 'lump', 'segment', 'gc', 'F', 'C'):
@@ -86,7 +87,7 @@ for name in sorted({n for p in phases.values() for n in p}):
         values = [[compute(v) for v in side] for side in sides]; means = [sum(v) / len(v) for v in values]
         print(f'{means[0]:.1f}>{means[1]:.1f}~{sum(sum((x - m) ** 2 for x in v) / len(v) ** 2 for v, m in zip(values, means)) ** .5:.1f}', end=' ')
     print()
-for at in sorted(sorted(windows, key=lambda at: -windows[at])[:window_count]):
+for at in sorted(sorted((w for w in windows if windows[w] < 999), key=lambda at: -windows[at])[:window_count]):
     groups = []
     for action in slice_actions(at, at + 2e6):
         if action[1] >= min(windows[at] * 1000, 1500 * median):
@@ -95,7 +96,7 @@ for at in sorted(sorted(windows, key=lambda at: -windows[at])[:window_count]):
     group = max(groups, key=len); begin, end = group[0][0] - 5000, group[-1][0] + median * 600
     found = Counter((kind, (cpu - first_cpu) // width) for _, cpu, kind in slice_samples(begin, end))
     excess = {k: 4 * v - share[k[0]] * (end - begin) / 1000 for k, v in found.items()}
-    for node in range(3): excess['gap', node] = sum(share.values()) * (end - begin) / 1000 - 4 * sum(v for k, v in found.items() if k[1] == node)
+    for node in range(len(nodes)): excess['gap', node] = sum(share.values()) * (end - begin) / 1000 - 4 * sum(v for k, v in found.items() if k[1] == node)
     near = defaultdict(int)
     for kind, start, duration in events:
         if start < end and start + duration > begin and duration > 6000 and kind != 'gcGA': near[kind] = max(near[kind], duration // 1000)
