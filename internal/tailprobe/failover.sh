@@ -1,7 +1,7 @@
 #!/bin/bash
 # Usage: failover.sh BIN_DIRECTORY SWITCHES KVBENCH_ARGUMENT...
 export TAIL_DIRECTORY=$(mktemp -d) TAIL_SWITCHES=$2
-"$1/kvbench" run failover --binary "$1/kvgate" --output $TAIL_DIRECTORY/report.json "${@:3}" > $TAIL_DIRECTORY/log 2>&1
+"${KVBENCH:-$1/kvbench}" run failover --binary "$1/kvgate" --output $TAIL_DIRECTORY/report.json "${@:3}" > $TAIL_DIRECTORY/log 2>&1
 python3 -c "
 import json,sys
 r=json.load(open('$TAIL_DIRECTORY/report.json'))

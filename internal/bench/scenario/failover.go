@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -105,6 +106,9 @@ func runFailover(ctx context.Context, bed *testbed) (_ report.Report, err error)
 		for _, role := range []string{localcluster.RoleStorage, localcluster.RoleGateway} {
 			names := r.nodes.ListNames(role)
 			for index, isPause := range []bool{false, true} {
+				if os.Getenv("TAIL_ONLY_PAUSE") != "" && (!isPause || role != localcluster.RoleStorage) {
+					continue
+				}
 				if err := r.runEvent(ctx, role, failoverEvent{Victim: names[(2*round+index)%len(names)], IsPause: isPause}); err != nil {
 					return nil, err
 				}
@@ -188,6 +192,7 @@ func (r *failoverRun) injectEvent(ctx context.Context, role string, event *failo
 		return err
 	}
 	injectedAt := time.Now()
+	r.printProgress("injected at %s", injectedAt.Format("15:04:05.000"))
 	if event.IsPause {
 		err = r.nodes.PauseNode(ctx, event.Victim)
 	} else {
