@@ -1,0 +1,2 @@
+extends: overload-compaction
+duration: 120s
