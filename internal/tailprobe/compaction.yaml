@@ -1,2 +1,2 @@
 extends: overload-compaction
-duration: 120s
+duration: 100s
