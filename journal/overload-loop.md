@@ -148,6 +148,28 @@ The changes to the cost added little to the chosen variant, and would overestima
 **The cost is goodput in a short burst.** In five runs each of `TestBurstRecoversUnlessPoolsAreLIFO/SDK`, it was 1.11 to 1.41 before, 1.11 to 1.23 with A and 1.08 to 1.16 with the chosen variant, and 1.03 in a sixth.
 Seven tuning seeds with one bursting tenant had a goodput of 0.92 to 1.65 before and 0.95 to 1.44 after. Their quiet tenants' lowest success ratio was 99.77% before and 99.99% after, but 99.44% in one of four further runs after.
 
+## Seed 3199 again: tenants spared in a general burst
+
+`TestRepeatedBurstsBreakFewActions/seed=3199` failed about one run in five, with up to 27% broken actions. Its passing runs had an admitted p99 of 1.3 to 1.9 s, against a timeout of 2 s.
+A trace showed that nearly every gateway spared some of the 12 tenants throughout a burst of all of them. A gateway sees 5 actions a second of each, so some always lag behind the threshold for growth.
+An action passes if any gateway spares its tenant. The test of the spared flows' sum allowed it half of the others' excess, which in a tenfold burst excluded nothing.
+
+The middle column is the highest p99 of any 250 ms, over 8 or 16 runs. The last counts the runs of the package's model, of 400 with one bursting tenant, in which over 0.1% of the others' actions were refused.
+In its second figure, those tenants also grow by half during the burst.
+
+| Variant | Admitted p99, ms | Runs with refused quiet tenants |
+| --- | --- | --- |
+| Before | 1,343 to 1,999 | |
+| The cost of an action falls more slowly while a queue drains (two variants) | 1,376 to 2,007 | |
+| The usual traffic follows the admitted one (A) | 1,671 to 1,884 | 3, 9 |
+| A, and the sum may grow by 3/4 of one flow's threshold | 803 to 1,073 | 29, 103 |
+| A, and the sum has one flow's threshold instead of the old test | 1,040 to 1,540 | |
+| **A, and the sum must pass both tests** | 868 to 1,221 | 4, 11 |
+
+The second row was the first guess: the demand was 2.4 times too low, but that was not what kept the queue. A repairs a fault of [the faster learning after a rise](bugs/refusal-after-dropped-flows.md),
+which took the refusals of the last burst for usual traffic and tripled the usual demand. Without A, one of 8 runs with an even stricter test still broke 13% of its actions.
+The chosen variant broke nothing in 24 runs. Goodput fell from about 1.29 to 1.22.
+
 ## Recovery in seeds 3185 and 3189
 
 The simulation is not deterministic, and neither miss came back: both seeds recovered within 0.25 s, with the short periods and with those of `burst`, before any change to the controller.

@@ -68,7 +68,8 @@ func (a *allocation) classifyFlows(table *flowTable, capacity, actionCost float6
 	steadyDemand := min(steady.usualDemand, significantRatio*steady.demand)
 	steadyGrowth := max(steady.computeArrivalGrowth(), steady.demand/(steady.usualDemand+actionCost))
 	// At the start of a general burst, only the sum of the other flows shows that they grow too.
-	if a.grownDemand > 0 && steadyDemand*(steadyGrowth-1) < max(grownExcess, steadyDemand)/2 && steadyDemand < capacity+a.floor {
+	isSumSteady := steadyGrowth < steadyRatio && steadyDemand*(steadyGrowth-1) < max(grownExcess, steadyDemand)/2
+	if a.grownDemand > 0 && isSumSteady && steadyDemand < capacity+a.floor {
 		a.spareSteadyFlows(capacity)
 		a.protectedDemand = a.sparedDemand * (1 - computeSignificance(2*steadyGrowth/steadyRatio))
 	}

@@ -141,3 +141,12 @@ func TestPauseAfterAnOutageRefusesNothing(t *testing.T) {
 		}
 	}
 }
+
+// The load after the burst is higher than that before, so the server catches up with it.
+func TestRefusedTrafficDoesNotBecomeUsual(t *testing.T) {
+	m := newModel(Config{}, 4)
+	m.schedule(10*time.Second, func() {
+		expectBetween(t, "usual actions per second", m.controller.flows.total.usualArrivalRate/modelCapacity, 0.5, 1)
+	})
+	m.run(newSource("", 0.3, 0, 5), newSource("", 10, 5, 8), newSource("", 0.6, 8, 11))
+}

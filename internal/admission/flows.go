@@ -30,15 +30,23 @@ func (m *flowMeter) add(other *flowMeter) {
 }
 
 // flowDecay has the factors by which one window shrinks the sums of a flowMeter.
-type flowDecay struct{ offered, admitted, usual float64 }
+type flowDecay struct {
+	offered, admitted, usual float64
+	// isHealthy makes the usual traffic follow the admitted one, because the offered one still includes the refusals of a past burst.
+	isHealthy bool
+}
 
 // applyDecay keeps the offered traffic at or above the admitted one. Otherwise a spared flow could burst
 // unmeasured, because the queue that it builds lowers the weight of every window.
 func (m *flowMeter) applyDecay(factors flowDecay) {
 	m.admittedDemand, m.admittedRate = m.admittedDemand*factors.admitted, m.admittedRate*factors.admitted
 	m.demand, m.arrivalRate = max(m.demand*factors.offered, m.admittedDemand), max(m.arrivalRate*factors.offered, m.admittedRate)
-	m.usualDemand += (m.demand - m.usualDemand) * (1 - factors.usual)
-	m.usualArrivalRate += (m.arrivalRate - m.usualArrivalRate) * (1 - factors.usual)
+	demand, arrivalRate := m.demand, m.arrivalRate
+	if factors.isHealthy {
+		demand, arrivalRate = m.admittedDemand, m.admittedRate
+	}
+	m.usualDemand += (demand - m.usualDemand) * (1 - factors.usual)
+	m.usualArrivalRate += (arrivalRate - m.usualArrivalRate) * (1 - factors.usual)
 }
 
 func (m *flowMeter) computeArrivalGrowth() float64 { return m.arrivalRate / (m.usualArrivalRate + 1) }
@@ -146,7 +154,7 @@ func (t *flowTable) applyDecay(factors flowDecay, isSteady bool) {
 		t.partitions[index].applyDecay(factors, &t.total)
 	}
 	if pending := t.pendingDecay; t.pendingWindowCount > 0 {
-		factors = flowDecay{factors.offered * pending.offered, factors.admitted * pending.admitted, factors.usual * pending.usual}
+		factors = flowDecay{factors.offered * pending.offered, factors.admitted * pending.admitted, factors.usual * pending.usual, factors.isHealthy}
 	}
 	t.pendingDecay = factors
 	t.pendingWindowCount++

@@ -95,7 +95,8 @@ func (c *Controller) closeDemandWindowsLocked(elapsed time.Duration, isHealthy b
 	c.windowWeight = math.Pow(c.windowWeight, computeDecay(elapsed, 2*delayTimeConstant))
 	c.demand.closeWindow(elapsed, c.windowWeight, usualDecay, float64(outstandingCalls))
 	decay := computeDecay(elapsed, flowTimeConstant)
-	c.flows.applyDecay(flowDecay{offered: math.Pow(decay, c.windowWeight), admitted: decay, usual: usualDecay}, isHealthy && !c.demand.isSurging())
+	factors := flowDecay{offered: math.Pow(decay, c.windowWeight), admitted: decay, usual: usualDecay, isHealthy: timeConstant < growthTimeConstant}
+	c.flows.applyDecay(factors, isHealthy && !c.demand.isSurging())
 }
 
 // isCatchingUpLocked takes one window. A rise that the server has absorbed for half of ReportLifetime becomes its usual load in the other
