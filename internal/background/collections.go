@@ -1,5 +1,7 @@
 package background
 
+import "github.com/kiwave/kvgate/internal/tailprobe"
+
 import (
 	"runtime/metrics"
 	"sync"
@@ -62,7 +64,9 @@ func newCollectionMonitor(countPauses func() uint64) *collectionMonitor {
 // waitForPhaseEnd also waits for a phase that has started during the wait.
 func (m *collectionMonitor) waitForPhaseEnd() {
 	for remaining := m.getRemainingTime(); remaining > 0; remaining = m.getRemainingTime() {
+		startedAt := time.Now()
 		time.Sleep(remaining)
+		tailprobe.Record("gcwait", startedAt, 0)
 	}
 }
 

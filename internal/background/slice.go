@@ -8,6 +8,8 @@
 //   - Yielding slows no work by more than a fixed factor, however busy the CPUs are.
 package background
 
+import "github.com/kiwave/kvgate/internal/tailprobe"
+
 import "time"
 
 const (
@@ -59,7 +61,9 @@ func (s *Slice) startNext(yield func()) {
 	if s.yieldDebt = max(s.yieldDebt-yieldTimePerSlice, 0); s.yieldDebt < maxYieldDebt {
 		yield()
 		if yieldTime := time.Since(s.startedAt); yieldTime > contendedYieldTime {
+			startedAt := time.Now()
 			time.Sleep(min(2*yieldTime, maxSleepTime))
+			tailprobe.Record("sleep", startedAt, 0)
 		}
 		yieldTime := time.Since(s.startedAt)
 		s.startedAt = s.startedAt.Add(yieldTime)
