@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -195,8 +196,8 @@ func TestOnlyTheFirstReadOfAPausedLeaderWaitsForTheStallAllowance(t *testing.T) 
 				}
 			}
 			c.network.Resume(formatHost(1))
-			for _, response := range responses {
-				<-response
+			for requestIndex, response := range responses {
+				(<-response).requireCodes(t, slices.Repeat([]wire.Code{wire.CodeNotFound}, len(reads)-2+2*requestIndex)...)
 			}
 			advanceTime(networkDelayBound)
 		}
