@@ -33,7 +33,7 @@ func YieldToCollections() (stop func()) {
 
 // WaitForCollection returns once the garbage collector's latest phase has probably ended.
 func WaitForCollection() {
-	if monitor := processCollections.Load(); monitor != nil {
+	if monitor := processCollections.Load(); monitor != nil && !tailprobe.B.Load() {
 		monitor.waitForPhaseEnd()
 	}
 }

@@ -58,7 +58,7 @@ func (s *Slice) ChargeBytes(sizeBytes int) {
 
 func (s *Slice) startNext(yield func()) {
 	s.startedAt = time.Now()
-	if s.yieldDebt = max(s.yieldDebt-yieldTimePerSlice, 0); s.yieldDebt < maxYieldDebt {
+	if s.yieldDebt = max(s.yieldDebt-yieldTimePerSlice, 0); s.yieldDebt < maxYieldDebt && !tailprobe.C.Load() {
 		yield()
 		if yieldTime := time.Since(s.startedAt); yieldTime > contendedYieldTime {
 			startedAt := time.Now()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -107,6 +108,14 @@ func runRebuild(ctx context.Context, bed *testbed) (_ report.Report, err error) 
 	defer func() { err = errors.Join(err, r.close()) }()
 
 	result := &rebuildReport{}
+	for variant := range strings.FieldsSeq(os.Getenv("TAIL_VARIANTS")) {
+		os.WriteFile(os.Getenv("TAIL_DIRECTORY")+"/variant", []byte(variant), 0o600)
+		if err := r.emptyVictim(ctx); err != nil {
+			return nil, err
+		}
+		figures, err := r.measureRebuild(ctx)
+		r.printProgress("variant %s %s %s %s %v", variant, figures, figures.SenderCPUSecondsPerGigabyte, figures.ReceiverCPUSecondsPerGigabyte, err)
+	}
 	if err := r.emptyVictim(ctx); err != nil {
 		return nil, err
 	}
