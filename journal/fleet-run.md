@@ -13,3 +13,5 @@ One question comes first, on a twentieth of the fleet. Above 256 machines the te
 Six gateways on each machine of 4 cores would keep the fleet at 256 machines. Does the tunnel of such a machine scale over its cores, or does it cap the machine's packets?
 
 A last question needs a cluster of its own, and also tests the fixes below before the whole fleet runs again: do 240 server cores hold 2M calls/s?
+
+The whole fleet then runs again, because its first run could not answer questions 1 to 3.
