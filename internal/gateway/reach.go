@@ -55,6 +55,13 @@ type remoteShedding struct {
 	reach    float64
 }
 
+// isReachIrrelevant reports whether a node's shedding applies to remote actions however few of them reach it. That is so if they have
+// caused its overload, or if it would otherwise refuse actions in progress.
+func isReachIrrelevant(report *admission.Report, flow *admission.Flow, shedding admission.Shedding) bool {
+	isLoadMostlyRemote := report.LocalShare > 0 && report.LocalShare < 0.5
+	return isLoadMostlyRemote || report.SinglesOut(flow) || shedding.IsHotPartition || report.HasDebt || shedding.RunningLevel > 0
+}
+
 // combineRemoteShedding returns the highest shedding that nodes with a joint reach of minSheddingReach ask for. It sorts requests.
 func combineRemoteShedding(requests []remoteShedding) (combined admission.Shedding) {
 	slices.SortFunc(requests, func(left, right remoteShedding) int { return cmp.Compare(right.shedding.Level, left.shedding.Level) })

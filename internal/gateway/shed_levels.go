@@ -127,8 +127,7 @@ func (g *Gateway) summarizeReports(now time.Time, view *view, flow *admission.Fl
 		shedding := report.Lookup(now, flow)
 		if shedding != (admission.Shedding{}) {
 			request := remoteShedding{report.GetLocality(summary.actionShare).ShedRemote(shedding), node.reach.getReach()}
-			// The reach of all actions says nothing about the ones that have caused these overloads.
-			if report.HasDebt || shedding.IsHotPartition || report.SinglesOut(flow) {
+			if isReachIrrelevant(report, flow, shedding) {
 				request.reach = 1
 			}
 			requests = append(requests, request)

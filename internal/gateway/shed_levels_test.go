@@ -50,7 +50,7 @@ func TestNodeThatFewActionsReachShedsOnlyItsLocalOnes(t *testing.T) {
 			})
 		}
 		// Every action starts on node 2, and one in interval continues on node 1, which then reports levels.
-		runActions := func(interval uint64, levels ...float32) {
+		runActions := func(interval uint64, localShare float32, levels ...float32) {
 			c.update(func() { c.loads = nil })
 			time.Sleep(admission.ReportLifetime)
 			for count := range uint64(8 * reachWindowStarts) {
@@ -62,21 +62,26 @@ func TestNodeThatFewActionsReachShedsOnlyItsLocalOnes(t *testing.T) {
 			}
 			load := newRefusingLoad(t, "heavy")
 			load.ShedReport.Levels = append(slices.Repeat(levels[:1], len(load.ShedReport.Keys)), levels[1:]...)
+			load.ShedReport.LocalShare = localShare
 			load.ShedReport.Keys = append(load.ShedReport.Keys, 1)
 			c.update(func() { c.loads = map[uint64]*wire.Load{1: load} })
 			call(actionID, true, newPut(1, ""))
 		}
 		highRank := admission.MakeActionID(0.9)
 
-		runActions(8, 3, 3)
+		runActions(8, 0.8, 3, 3)
 		call(highRank, false, newPut(2, "")).requireCodes(t, wire.CodeOK)
 		call(highRank, false, newPut(1, "")).requireCodes(t, wire.CodeOverloaded)
 
-		runActions(2, 3, 3)
+		runActions(2, 0.8, 3, 3)
+		call(highRank, false, newPut(2, "")).requireCodes(t, wire.CodeOverloaded)
+
+		// The few remote actions bring most of the node's load.
+		runActions(8, 0.3, 3, 3)
 		call(highRank, false, newPut(2, "")).requireCodes(t, wire.CodeOverloaded)
 
 		// The node spares another flow, so this tenant has caused the overload.
-		runActions(8, 3, 0)
+		runActions(8, 0.8, 3, 0)
 		call(highRank, false, newPut(2, "")).requireCodes(t, wire.CodeOverloaded)
 	})
 }
