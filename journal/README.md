@@ -14,10 +14,12 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Scaling to a fleet](scaling.md)
 - [What fails first in a larger fleet](larger-fleets.md)
 - [The rehearsal on 24 storage machines](rehearsal.md)
+- [The whole fleet](fleet-run.md)
 - [Data beyond memory](large-data.md)
 - [Cold reads and a deep level 0](cold-reads.md)
 - [Where the CPU goes](cpu-cost.md)
 - [What is left in the data path](data-path-profile.md)
+- [The profile behind each missed cost target](request-path-cost.md)
 - [What the correctness fixes cost](cost-of-correctness-fixes.md)
 
 ## Overload and balancing
@@ -57,6 +59,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [A linearizable gateway cache](gateway-cache.md)
 - [The write path](write-path.md)
 - [Transport](transport.md)
+- [The records of accepted TLS connections](tls-records.md)
 - [Event loops](event-loops.md)
 - [Wake-ups and the cost of a frame](wake-ups.md)
 - [Hand-offs, hedges and huge pages](hand-offs.md)
@@ -90,6 +93,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [Checks, minimums, default TTLs and partition listings](common-writes.md)
 - [The expiry of a Redis hash](hash-expiry.md)
 - [The packages of a storage node](storage-packages.md)
+- [Test hooks, large types and duplicates](code-structure.md)
 - [Entry versions](entry-versions.md)
 - [Supported releases](supported-releases.md)
 

@@ -336,7 +336,7 @@ from the page cache, and it was started again. [The journal](restart.md) has the
 | `cold`, with 4.4 times as much data as memory | 400 actions/s with no failure, at 44 to 49 server µs per call | |
 
 - **Batch widths and value sizes** are `kvbench run width`. [The history](#width) also has the figures for HTTP.
-- **`cold`** ran on three storage machines of 4 vCPUs each, as [Scaling](../docs/scaling.md#data-beyond-memory) describes.
+- **`cold`** ran on three storage machines of 4 vCPUs each, as [Scaling](scaling.md#data-beyond-memory) describes.
 
 ## Bursts at 4f3d2d0d
 
@@ -469,7 +469,7 @@ sums to 4.6 ms on 6 saturated vCPUs with the data on tmpfs, half of it for syste
 costs 7.0, 6.3 and 6.5 ms saturated, and 9.9, 7.4 and 7.0 ms at capacity. The processes use about 25 of the 32 vCPUs.
 
 **`cold`.** With 4.4 times as much data as memory, three storage machines of 4 vCPUs served 400 actions/s with no failure, at 44 to 49 server µs per call.
-[Scaling](../docs/scaling.md#data-beyond-memory) has those runs.
+[Scaling](scaling.md#data-beyond-memory) has those runs.
 
 ### Peers
 

@@ -165,6 +165,8 @@ A cell has both phases of one run.
 The first version always paused, and missed the target of 25 ms where no node needed relief. So a node now pauses only for 10 s after its requests have waited 1 ms. On a slow network that gives up
 the write's target for the few most popular keys, in favor of every action that reads them.
 
+On the whole fleet this rule failed, and [was changed](fleet-run.md#the-pauses-between-a-hot-keys-writes-did-not-form).
+
 Every response to a request repeats the values that its gateway lacked when it sent the request. By count that is a quarter of the bytes from storage at 700 writes a second, and decoding them was 4% of a gateway's profile.
 One frame of a request could fetch them for all, if a gateway could store a value after later batches. That was not built, because those machines are bound by packets.
 

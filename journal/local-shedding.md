@@ -60,6 +60,26 @@ the refused and the failed actions of one run. Every variant applies only while 
 
 **The cost** is a few more timeouts on a node that has lost nearly all of its CPU time. Without a shard key, the remote load alone then exceeds its capacity, and is still shed until the node is evicted.
 
+## The reach of a node
+
+On [the whole fleet](fleet-run.md#one-starved-node-refused-everyone), under a tenth of the actions reach an ordinary node, so refusing a random action for its sake costs ten times what it saves.
+A gateway now measures that fraction for each node. A level applies to remote actions only if the nodes that ask for at least as much are together reached by a quarter of the actions.
+
+These runs use the model above, and both sides drain by local actions. A cell has the refusals of one run.
+
+| Nodes; load | Without the rule | With it |
+| --- | --- | --- |
+| 48; the load doubles while one node loses 80% of its CPU time; two seeds | 346, 822 | 257, 294 |
+| 48; steady, and a node loses 85% | 31 | 31 |
+| 24; steady, and a node loses 80% | 55 | 65 |
+| 24, without a shard key; steady, and a node loses 70% | 28 | 47 |
+| 12 and 24; a burst: goodput | 0.98, 0.81 | 0.99, 0.89 |
+
+So by itself it gains only beside a rise of the load. The model has hardly any cache misses, and so fewer remote actions than the fleet.
+
+**The first version broke admitted actions.** A tester overloaded one of 9 nodes with the later stages of 11% of the actions. Nothing refused those at their start, and 6 to 18% of the admitted ones broke, against none before.
+The reach is now ignored if remote actions bring most of a node's load, or if the node begins to refuse actions in progress. None broke in three runs, and half of the unrelated actions are refused again, as before the rule.
+
 ## The cost of 400 tenants
 
 On those machines, aging every tenant's sums every 5 ms took 3% of a storage node's CPU time and 4 to 5% of a gateway's. Under a steady load no level depends on them,

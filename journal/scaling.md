@@ -319,3 +319,101 @@ the rate rises by a quarter every 8 s. The two builds ran alternately, three tim
 
 The tunnels cost CPU per packet, so these figures mostly show how the packets per action grow. A stage reaches at most 3 nodes of a small cluster, where concurrent stages share packets.
 In a large cluster it reaches about 5 leaders and their followers, and shares few packets.
+
+## Data beyond memory
+
+This section and the next are from development builds of 8f21311.
+
+These runs use the `cold` workload through one gateway with TLS. Each of 3 storage machines has 4 vCPUs, a replica of all 102 shards, `--cache-size 512MiB`, and 2.0 GiB
+for the process and the page cache; a process locks the rest. An action takes about 75 ms of round trips here, so there is no capacity at a p99 of 100 ms.
+A disk read takes 0.1 to 0.2 ms.
+
+| 9.4 GB per node, actions/s | Action p99 | Success | Server µs per call | Disk reads per action, compactions included |
+| --- | --- | --- | --- | --- |
+| 200, three periods | 113 to 159 ms | 100%, and 99.5% just after a restart | 63 to 72 | 4.0 |
+| 400, two periods | 135, 363 ms | 100% | 44, 49 | 6.2, 3.7 |
+| 550 | 352 ms | 99.98% | 43 | 4.0 |
+| 700 | | 93% | 36 | 3.3 |
+
+The restart is a SIGKILL followed by an empty page cache, and the rebuild starts from an empty disk under 200 actions/s. Both last until `kvgate status --check` passes.
+
+| | 12,500 users | 125,000 users |
+| --- | --- | --- |
+| Data per node | 0.9 GB | 9.4 GB, 4.4 times the memory |
+| Load rate | 95,000 keys/s | 61,000 keys/s |
+| Leader handovers during the load | 0, and 278 in another run | 755 in 512 s |
+| Action p99 and server µs per call at 200 actions/s | 151 ms, 61 | 158 ms, 63 |
+| Space amplification: the data directory over the data | 2.2 | 1.1 to 1.2, and 1.4 while the log is kept for a lagging follower |
+| Write amplification of the load: bytes written over the data | 6.4 to 6.9 | 8.4 to 9.4 |
+| Restart | 1.8 s, idle | 3.1 s, under load |
+| Rebuild | 44 s, 23 MB/s | 293 s, 33 MB/s |
+| Action p99 during the rebuild | 208 ms | 167 ms, with no failed action |
+| That over the p99 before it, and after it | 1.38, 0.75 | 1.05, 1.47 |
+
+About 1 GB of each directory is the Raft log. The hypervisor withholds up to 1 vCPU of a machine, which moves p99 as much as a rebuild does.
+[The journal](repair-speed.md) has measurements of today's faster transfers.
+
+## The fleet on one machine
+
+`kvbench run fleet` and `fleet-idle` start these clusters, here with their data in memory, on a 32-vCPU virtual machine. Each row is one run. Idle cost is the processes'
+CPU time over 10 s, with no client.
+
+| Storage nodes, gateways, shards | vCPUs | Idle storage | Idle gateways | Largest idle gateway |
+| --- | --- | --- | --- | --- |
+| 30, 300, 1,024 | 8 | 1.28 cores | 0.24 cores | 25 MiB |
+| 30, 300, 1,024 | 32 | 2.00 cores | 0.37 cores | 25 MiB |
+| 120, 600, 4,096 | 32 | 6.6 cores | 1.7 cores | 28 MiB |
+| 120, 600, 4,096, `--secure` | 32 | 6.9 cores | 2.1 cores | 33 MiB |
+
+About 20 MiB of a gateway's resident set are the executable's pages, which the processes of a machine share. Heartbeats are the idle cost
+of storage, so the larger cluster does not start on 8 cores.
+
+The next table loads the larger cluster from 10,000 clients of 400 tenants, in 25 processes.
+
+| TLS | Connected and preloaded in | Actions/s | p50 | p99 | Unsuccessful | Server cores | Elections a second |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| No | 5.6 s | 30 | 27 ms | 60 ms | 0 | 13.7 | 0 |
+| Yes | 16 s | 100 | 50 ms | 234 ms | 0 | 19.7 | 0 |
+| Yes | | 300; the generators fell behind | 115 ms | 664 ms | 0 | 24.2 | 0 |
+| Yes | | 434 of 600; the machine is saturated | 528 ms | | 24% refused, 4% failed | 26.3 | 11 |
+
+Neither run had a wrong answer or a violation. They do not test the concurrency bound: below saturation a gateway gets under 70 frames per window instead of the
+defined 200, and the ratio, 2.7 to 5.1, is mostly sampling noise.
+
+**TLS with rotation.** The last table compares three alternating pairs of `kvbench run steady --clients 100 --warmup 2s --duration 8s`, at 1,000 actions/s. A connection age of 1 s is a sixtieth of the default.
+
+| Flags | Server µs per call | Client µs per call | Action p50, ms | Action p99, ms |
+| --- | --- | --- | --- | --- |
+| None | 44.6, 40.9, 41.4 | 9.6, 10.2, 10.9 | 26, 29, 39 | 59, 60, 65 |
+| `--secure --connection-age 1s` | 41.7, 41.2, 45.0 | 14.3, 13.9, 13.9 | 34, 34, 39 | 73, 56, 75 |
+
+## Two sizes
+
+`kvbench run large-data --rate 100` with one gateway gave these figures per storage node, each from one run. All processes shared 4 vCPUs of a busy machine, so bytes are more reliable than times.
+Memtables of 256 KiB give the larger store 3,600 times their size, where 1 TB has 7,500 times. Its cache is 32 MiB, and its tables leave the page cache every second.
+
+| | 95 MB, 580 tables | 942 MB, 4,813 tables |
+| --- | --- | --- |
+| Load | 19 s | 268 s |
+| Bytes written over bytes stored, with the log | 10.1 | 12.9 |
+| Idle cores; peak resident memory | 0.04; 176 MB | 0.05; 212 MB |
+| `chat`: KB read per action, compactions included; server µs per call; action p99 | 117; 71; 116 ms | 177; 84; 270 ms |
+| Small puts a second with the SDK's request IDs; with UUIDv4 | 20,800; 22,100 | 22,400; 20,500 |
+| KB read per put with a UUIDv4 | 0.36 | 0.40 |
+| Restart after SIGKILL | 0.5 s | 1.5 s |
+| Deleting 200,000 expired rows in 20,000 partitions; its reads; the first scan of 180,000 of them afterwards | 20 s; 115 MB; 1 ms | 76 s; 532 MB; 7 ms |
+| Idle rebuild | 140 MB/s | 158 MB/s |
+
+## The bounds of the control plane
+
+| Traffic | Limit |
+| --- | --- |
+| Long polls | Each gateway polls each storage node about every 10 s. 600 gateways and 120 nodes exchange 7,600 replies and 65 KiB a second |
+| Limits for the whole fleet | Only while a tenant has one: each gateway reports to one storage node, 10 times a second, and from 240 gateways on 2,400 times a second in all |
+| Client connections | 5 or 6 for an idle client and one for the gateway list. The former are replaced every 30 to 60 s |
+| Controller rounds | A node repeats its replicas only if they changed, and about 1,000 unchanged ones are refreshed per round for their usage. Rounds are 20 times the planning time apart during moves (0.1 to 0.5 s), and 100 times otherwise (1 to 5 s) |
+| Cluster state | Storage nodes and gateways receive only the changed shards. A gateway gets all of them at its start, and from a node that has restarted since the gateway's version |
+| Probes of a slow storage node | A sample of 15 gateways sends them, whatever the size of the fleet |
+| Leader announcements | Only for a leadership gained. From 64 gateways on, a node sends 150 replies a second after a burst of 4,800; gateways also learn leaders from redirects |
+| A gateway's routing table | A leader change applies at once, and copies one chunk of at most 64 routes |
+| The gateway list | A gateway follows the lists of two storage nodes, and takes a change from each at most every 4 ms per listed gateway, 2.4 s at 600 |

@@ -152,3 +152,40 @@ This table has the second, in which it withheld at most 0.05. It is one pair of 
   Its refusal p99 rose from 0.45 to 0.8 ms. These runs do not say which change caused either.
 
 [request-path-cost.md](request-path-cost.md) has a later profile for each missed target, and the cause of the higher unloaded cost.
+
+## The whole fleet
+
+This is the main job at full size: [commit a454da0f](fleet-run.md#second-run-commit-a454da0f) at 2.01M calls/s for 30 s, on 120 storage machines, 100 with six gateways each and 36 generators, all of 4 cores. It is one run.
+
+| | Measured | The limit | How the limit is counted |
+| --- | --- | --- | --- |
+| An action, p50 | 132 ms | 57 ms | 12 stages of two round trips of 2 ms, and for three of them one more and a sync of 0.9 ms |
+| Cores of the server processes | 138, and 66 on 33 storage nodes | 29 | The skeleton's 14.5 µs per call on 24 nodes, without TLS and over loopback |
+| Capacity | 2.5M calls/s | About 4.8M | The mean server machine is 37% busy and loses 11% to its host. This assumes that its cost per call stays the same |
+
+| Phase | Half had finished | 90% | 99% | The last |
+| --- | --- | --- | --- | --- |
+| Connecting and preloading, per generator | 15.5 s | 15.9 s | | 16.0 s |
+| An action | 131 ms | 239 ms | 438 ms | 2,753 ms |
+| A stage at its gateway, mean 10.9 ms | 8 ms | 32 ms | 128 ms | |
+| Its wait for the gateway, mean 0.3 ms | 0.2 ms | 1 ms | 5 ms | |
+| A request at a storage node, mean 3.5 ms | 0.5 ms | 8 ms | 64 ms | |
+| A sync of the Raft log, mean 0.9 ms | 1 ms | 2 ms | 8 ms | |
+| An admitted action during the burst | 322 ms | 934 ms | 1,753 ms | 4,112 ms |
+
+The servers' percentiles are upper bounds of buckets, and those of the gateways are from one on each machine.
+
+| Share of a machine's time, mean | Computing | Sending: the process in the kernel | Sending: the tunnel and the rest of the kernel | On disk | Withheld by the host (worst) | Waiting for work |
+| --- | --- | --- | --- | --- | --- | --- |
+| Storage | 9% | 6% | 22% | 4% | 9% (63%) | 51% |
+| Gateways | 11% | 6% | 19% | 0 | 14% (67%) | 52% |
+| Generators | 12% | 5% | 17% | 0 | 5% (46%) | 62% |
+
+**Why the last ones were last.** They met a slower machine, or the one with more work.
+
+- The five most starved storage machines lost 45 to 63% of their time, and had been evicted or were about to be. A stage took 20 to 92 ms on the most starved gateways, which got a sixth to a half of the mean load.
+- The most starved generator had a p50 of 268 ms. The 31 that lost under a tenth had a p50 of 127 ms and a p99 of 389.
+- The leader of the hottest key had 5,500 requests a second against a mean of 1,080, and took 21 ms for each. It also limits the capacity.
+
+**What stands in the way.** Sending costs two to three times as much as computing, and most of it is this network's tunnel. Only fewer frames would lower it, and 600 gateways batch almost none.
+The capacity is within twice its limit, and [the hottest key](fleet-run.md#what-stands-in-the-way) holds it there. The p50 is at 2.3 times its limit.
