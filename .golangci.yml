@@ -125,6 +125,7 @@ linters:
           list-mode: lax
           allow:
             - github.com/kiwave/kvgate/internal/admission
+            - github.com/kiwave/kvgate/internal/background
             - github.com/kiwave/kvgate/internal/batchorder
             - github.com/kiwave/kvgate/internal/health
             - github.com/kiwave/kvgate/internal/kv

@@ -29,6 +29,14 @@ func YieldToCollections() (stop func()) {
 	return func() { processCollections.Store(nil) }
 }
 
+// RecordRequest makes background work wait for the collections of this second and the next. Without requests the wait
+// protects nothing, and would slow a rebuild by an eighth or more (journal/repair-speed.md).
+func RecordRequest(receivedAt time.Time) {
+	if monitor := processCollections.Load(); monitor != nil {
+		monitor.recordRequest(receivedAt)
+	}
+}
+
 // WaitForCollection returns once the garbage collector's latest phase has probably ended.
 func WaitForCollection() {
 	if monitor := processCollections.Load(); monitor != nil {
@@ -48,6 +56,8 @@ func countGCPauses(samples []metrics.Sample) (pauseCount uint64) {
 
 type collectionMonitor struct {
 	phases *rate.Limiter
+	// requestSecond is the Unix time of the latest request.
+	requestSecond atomic.Int64
 
 	mutex       sync.Mutex
 	countPauses func() uint64
@@ -57,6 +67,13 @@ type collectionMonitor struct {
 
 func newCollectionMonitor(countPauses func() uint64) *collectionMonitor {
 	return &collectionMonitor{phases: rate.NewLimiter(maxGCPhasesPerSecond, 2), countPauses: countPauses, pauseCount: countPauses()}
+}
+
+// recordRequest stores once a second, so that the cache line stays shared.
+func (m *collectionMonitor) recordRequest(receivedAt time.Time) {
+	if second := receivedAt.Unix(); second != m.requestSecond.Load() {
+		m.requestSecond.Store(second)
+	}
 }
 
 // waitForPhaseEnd also waits for a phase that has started during the wait.
@@ -70,7 +87,7 @@ func (m *collectionMonitor) getRemainingTime() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now, pauseCount := time.Now(), m.countPauses()
-	if pauseCount != m.pauseCount && m.phases.AllowN(now, 1) {
+	if pauseCount != m.pauseCount && now.Unix() <= m.requestSecond.Load()+1 && m.phases.AllowN(now, 1) {
 		m.phaseEndsAt = now.Add(gcPhaseTime)
 	}
 	m.pauseCount = pauseCount

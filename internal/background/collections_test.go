@@ -32,6 +32,7 @@ func TestSlicesWaitForBothPhasesOfACollection(t *testing.T) {
 		defer processCollections.Store(nil)
 		for _, expected := range []time.Duration{0, 2 * gcPhaseTime, 0} {
 			startedAt := time.Now()
+			RecordRequest(startedAt)
 			if new(Slice).YieldIfUsedUp(); time.Since(startedAt) != expected {
 				t.Errorf("wait=%s, expected %s", time.Since(startedAt), expected)
 			}
@@ -50,6 +51,7 @@ func TestConstantCollectionsLeaveTheWorkMostOfItsTime(t *testing.T) {
 		})
 		startedAt := time.Now()
 		for range workTime / time.Millisecond {
+			monitor.recordRequest(time.Now())
 			monitor.waitForPhaseEnd()
 			time.Sleep(time.Millisecond)
 		}
@@ -57,4 +59,19 @@ func TestConstantCollectionsLeaveTheWorkMostOfItsTime(t *testing.T) {
 			t.Errorf("elapsed=%s for %s of work, expected at most a third more", elapsed, workTime)
 		}
 	})
+}
+
+func TestWorkWaitsForCollectionsOnlyBesideRequests(t *testing.T) {
+	for requestAge, expected := range map[time.Duration]time.Duration{0: gcPhaseTime, time.Second: gcPhaseTime, 2 * time.Second: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			var pauseCount uint64
+			monitor := newCollectionMonitor(func() uint64 { return pauseCount })
+			monitor.recordRequest(time.Now().Add(-requestAge))
+			pauseCount++
+			startedAt := time.Now()
+			if monitor.waitForPhaseEnd(); time.Since(startedAt) != expected {
+				t.Errorf("request_age=%s: wait=%s, expected %s", requestAge, time.Since(startedAt), expected)
+			}
+		})
+	}
 }

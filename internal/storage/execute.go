@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kiwave/kvgate/internal/admission"
+	"github.com/kiwave/kvgate/internal/background"
 	"github.com/kiwave/kvgate/internal/batchorder"
 	"github.com/kiwave/kvgate/internal/kv"
 	"github.com/kiwave/kvgate/internal/quota"
@@ -98,6 +99,9 @@ func (n *Node) handleExecute(call *transport.Call) {
 	if err := n.checkClusterID(request.ClusterId); err != nil {
 		call.Reply(&wire.Response{Failure: wire.NewFailure(wire.CodeNotLeader, "%v", err)})
 		return
+	}
+	if request.NamespaceId != wire.MetadataNamespaceID {
+		background.RecordRequest(call.ReceivedAt)
 	}
 	if request.ReadQuery != nil && len(request.Operations) == 0 {
 		n.answerReadQuery(call, e)

@@ -134,6 +134,7 @@ func TestOnlyAPacedJobWaitsForACollection(t *testing.T) {
 		requireNoError(t, err)
 		checkWait := func(state string, expectsWait bool) {
 			time.Sleep(time.Second)
+			background.RecordRequest(time.Now())
 			runtime.GC()
 			start := time.Now()
 			_, err := file.Write([]byte{0})
