@@ -91,7 +91,7 @@ func (m *collectionMonitor) getRemainingTime() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now, pauseCount := time.Now(), m.countPauses()
-	if pauseCount != m.pauseCount && now.Unix() <= m.requestSecond.Load()+1 && m.phases.AllowN(now, 1) {
+	if pauseCount != m.pauseCount && (tailprobe.D.Load() || now.Unix() <= m.requestSecond.Load()+1) && m.phases.AllowN(now, 1) {
 		m.phaseEndsAt = now.Add(gcPhaseTime)
 	}
 	m.pauseCount = pauseCount
