@@ -322,3 +322,13 @@ func TestFlowGrowsByItsAdmittedTrafficWhileWindowsHaveLowWeight(t *testing.T) {
 	expectBetween(t, "arrival rate over the admitted one", flow.arrivalRate/actionsPerSecond, 0.95, 1.05)
 	expectBetween(t, "demand over the admitted one", flow.demand/actionsPerSecond/actionCost, 0.95, 1.05)
 }
+
+// The calls of the burst are fewer than the noise of the quiet tenant's, but each of them takes 30 times as long.
+func TestBurstOfFewExpensiveCallsIsShed(t *testing.T) {
+	m, quiet, burst := newModel(Config{}, 4), newSource("quiet", 0.04, 0, 30), newSource("burst", 0.2, 10, 30)
+	m.costFactor, burst.stageCount, burst.callCount, burst.hiddenCallCount, burst.maxOutstandingCount = 10, 4, 1, 29, 300
+	m.run(quiet, burst)
+	during := summarize(12, 30, quiet)
+	expectBetween(t, "quiet success ratio", during.successRatio, 1, 1)
+	expectBetween(t, "quiet p99 over that before", during.p99Ms/summarize(1, 10, quiet).p99Ms, 0, 4)
+}

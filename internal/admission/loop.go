@@ -133,7 +133,12 @@ func (c *Controller) computeLevelsLocked(elapsed time.Duration) *Report {
 	factor, sparedDemand := math.Exp(-min(correction, maxCorrection)), c.allocation.sparedDemand
 	c.windowWeight = min(c.windowWeight, factor)
 	allowance := factor * max(c.capacity-sparedDemand, minCapacityShare*c.capacity)
-	report := c.allocation.buildReport(&c.flows, allowance/max(c.demand.getDemand()-sparedDemand, allowance))
+	demand := c.demand.getDemand() - sparedDemand
+	if delayError > 0 && sparedDemand > 0 {
+		// The difference loses a burst whose cost is within the noise of the spared flows, such as single calls on new connections.
+		demand = max(demand, c.allocation.grownDemand)
+	}
+	report := c.allocation.buildReport(&c.flows, allowance/max(demand, allowance))
 	if excess := c.computeExcessPressureLocked(); report != nil && excess > 0 {
 		report.add(runningKey, excess+min(delayError-1, excess))
 	}

@@ -33,6 +33,8 @@ type source struct {
 	claimsInProgress      bool
 	stageCount, callCount int
 	timeout               time.Duration
+	// hiddenCallCount adds to the service time of a request, as a new connection does. The controller does not see it.
+	hiddenCallCount int
 	// maxOutstandingCount, unless 0, makes it a closed loop, which omits further arrivals.
 	maxOutstandingCount, outstandingCount int
 
@@ -49,7 +51,7 @@ func newSource(tenant string, load float64, startSeconds, endSeconds int) *sourc
 
 // getActionCost returns the cost of an action, relative to those that define modelCapacity.
 func (s *source) getActionCost() float64 {
-	return float64(s.stageCount*s.callCount) / (modelStageCount * modelCallCount)
+	return float64(s.stageCount*(s.callCount+s.hiddenCallCount)) / (modelStageCount * modelCallCount)
 }
 
 // editFlow makes edit change the flow of every action.
