@@ -1,7 +1,7 @@
 # Connections, handshakes and refusals over HTTP
 
 This changes the HTTP part of [the fair queue](fair-queue.md). [docs/limits.md](../docs/limits.md#new-connections) has the behaviour, and
-[random-overload.md](random-overload.md#results-with-prompt-accepts) has the runs on the full-size layouts.
+[random-overload.md](random-overload.md#results-with-prompt-accepts) has the runs on the full-size layouts. [idle-rounds.md](idle-rounds.md) later replaced the window of new connections, and bounded the wait of a refusal.
 
 ## Problem
 

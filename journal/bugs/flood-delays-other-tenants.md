@@ -1,6 +1,6 @@
 # A flood delays other tenants
 
-**Found by** a model's review of [limits](../limits.md). **Fixed in part** by [the fair queue](../fair-queue.md). In virtual time the quiet p99 is now 17 ms beside gets of 100 KiB, and 77 ms in the first second of small gets.
+**Found by** a model's review of [limits](../limits.md). **Fixed** by [the fair queue](../fair-queue.md) and [its rounds](../idle-rounds.md), except in a flood's first second. In virtual time the quiet p99 is then 28 to 38 ms, against 10.5 alone.
 
 **Symptom.** One gateway, three storage nodes and the clients shared four busy cores, one run each. 500 closed-loop HTTP clients flooded for 10 s of 14, beside a tenant whose p99 alone was 5 ms.
 
@@ -63,4 +63,4 @@ two or three on four busy cores, where the quiet p99 alone was 2 to 6 ms.
 Only the plain rate meets the test's 21 ms, and it is unsafe. A steady load above it, or on a gateway that shares its CPU, would stand in that queue, and the controller would shed it without end. The last variant has the same
 feedback once a burst has started the refusals. The refund alone is safe but fixes neither test. None was kept.
 
-**Tests.** `sim.TestFloodSparesOtherCalls`, and, expected to fail, `sim.TestExpectedFailureStartOfFloodDelaysOtherTenant` and `test/knownissues/security/check_flood_delays_tenants.py`.
+**Tests.** `sim.TestFloodSparesOtherCalls`, `httpapi.TestFloodOfAdmittedRequestsDelaysOnlyItselfAndUsesTheCPU`, and, expected to fail, `sim.TestExpectedFailureStartOfFloodDelaysOtherTenant`.

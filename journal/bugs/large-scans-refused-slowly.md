@@ -70,7 +70,7 @@ So the measured pace includes the lateness, and a read keeps 250 ms. This change
 - With four gateways and three live nodes, late refusals are around 1% of all, so the p99 falls on either side. In the run with a kill, nearly all came after it. That case has no test of its own.
 
 **Tests.** `sim.TestBurstOfLargeScansIsRefusedQuicklyAndEnds`, `gateway.TestLargeReadsAreRefusedAtOnceIfTheNodesQueueIsTooLong` and `sim.TestActionsOfManyLargeScansCompleteOrAreRefusedAtTheirStart`.
-For what remains, `test/knownissues/overload/check_large_gets.py`.
+The scenario `overload-large-gets` [now meets its target](../idle-rounds.md#runs) at the start of a flood. `test/knownissues/overload/check_large_gets.py` adds the death of a node.
 
 **Cost.** A read can wait for 7/8 of its timeout instead of half, and overdue reads can add 32 MiB/s per server to the pace. A caller that obeys the hint pauses for longer than its timeout.
 The protocol is unchanged: an earlier node reports no wait, and an earlier gateway passes the longer hint on.
