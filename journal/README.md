@@ -37,6 +37,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [What makes a late window slow](late-windows.md)
 - [Bursts whose actions differ from the usual ones](mixed-traffic.md)
 - [Connections, handshakes and refusals over HTTP](http-overhead.md)
+- [HTTP work in rounds of the poller](idle-rounds.md)
 - [Inferring the actions of HTTP clients](http-actions.md)
 - [Thousands of waiting viewers](waiting-viewers.md)
 - [HTTP clients that do not cooperate](http-clients.md)
