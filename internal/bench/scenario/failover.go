@@ -109,6 +109,7 @@ func runFailover(ctx context.Context, bed *testbed) (_ report.Report, err error)
 				if os.Getenv("TAIL_ONLY_PAUSE") != "" && (!isPause || role != localcluster.RoleStorage) {
 					continue
 				}
+				os.WriteFile(os.Getenv("TAIL_DIRECTORY")+"/variant", []byte([]string{"-", "e"}[round%2]), 0o600)
 				if err := r.runEvent(ctx, role, failoverEvent{Victim: names[(2*round+index)%len(names)], IsPause: isPause}); err != nil {
 					return nil, err
 				}
