@@ -65,6 +65,52 @@ Commit 1dbeb36, at 70% of the `chat` capacity that each run had just confirmed f
 
 None of the 236,907 actions was refused or failed. One earlier run, at commit ff81059 and 1,700 actions/s, gave 63 and 234 ms.
 
+## Hedges during a pause
+
+The action p99 of `failover` had [risen with the allowance for stalls](late-windows.md#results). The pauses decide that p99, because they delay about 2% of the actions. One run each at 3,300 actions/s on 32 vCPUs confirmed the cause.
+Their vCPUs waited 10, 2 and 13 s for the host.
+
+| 8032ac6d | The same without the allowance | 900bfd96 |
+| --- | --- | --- |
+| 147 ms | 108 ms | 117 ms |
+
+Each request waited the allowance anew, so an action lost up to 50 ms in each of its stages, although the leader had been silent all along. The allowance now counts from the node's first unanswered frame.
+A short stall still starts no hedge, and after it a read waits only the usual 4 ms. Removing the allowance would have brought back the hedges that prolong a collection's stall.
+
+These runs alternated at 300 actions/s on 4 vCPUs of a busy machine, with the data on a tmpfs and one generator for all builds. Their steal time was not recorded. The new rule has not run on 32 vCPUs.
+
+| | 8032ac6d | Counted from the stall's start | 900bfd96 |
+| --- | --- | --- | --- |
+| Action p99, ms | 121, 126, 111 | 94, 67, 78 | 102, 93 |
+| Longest gap after a kill, ms | 69, 19, 15 | 18, 68, 14 | 32, 15 |
+| Longest gap after a pause, ms | 227, 214, 220 | 731, 217, 227 | 224, 226 |
+| Unsuccessful actions | 0, 0, 0 | 17, 7, 0 | 0, 0 |
+
+Three runs of nine rounds then compared it with beb1449a, in this order, with 0.5 to 0.9 s of steal time each:
+
+| | This build | beb1449a | This build |
+| --- | --- | --- | --- |
+| Action p99, ms | 67 | 69 | 80 |
+| Gap after a kill: median, longest, ms | 13, 37 | 22, 61 | 14, 50 |
+| Gap after a pause: median, longest, ms | 200, 235 | 199, 213 | 208, 229 |
+| Unsuccessful actions | 8 | 0 | 3 |
+
+### A longer gap after two pauses
+
+The gap of 731 ms and the refusals seemed to come from the new rule. They did not. These runs only paused one storage node after another. The last two had rounds of 2 s at 400 actions/s, and beb1449a's shared its CPUs with other tests.
+
+| | Pauses | Median gap, ms | Gaps above 600 ms | Pauses with refusals |
+| --- | --- | --- | --- | --- |
+| This build, at 300 actions/s | 30 | About 200 | None | 1 |
+| Both rules in turn, at 400: the new one | 22 | 208 | None | 0 |
+| The earlier one | 21 | 203 | 755, 698 | 2 |
+| This build | 45 | 197 | 763, 664, 1,076 | 4 |
+| beb1449a | 45 | 218 | 823, 1,005, 1,085 | 3 |
+
+The logs of two long gaps show one survivor losing the paused leader after 170 and 200 ms, and the other after 745 and 650 ms. That other node had itself resumed 1.3 s before. The probable cause is that a heartbeat
+in flight counts its sender's own pause as a round trip, which lengthens the silence timeout for some seconds. That is the rule that keeps a starved node from starting elections, and it is unchanged.
+The refusals that came without a long gap were not traced.
+
 ## Limits
 
 - Go cannot return from `clone(CLONE_VM)` in the child, so the child is 30 lines of assembly, for x86-64 only.

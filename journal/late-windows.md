@@ -80,7 +80,7 @@ Saturated `chat` on 4 vCPUs served 214, 205 and 208 thousand calls/s before the 
 Two runs of the earlier build had 36 and 216 ms, and refused nothing.
 
 `kvbench run failover` then alternated between 900bfd96 and a build with these changes, on 28 vCPUs. Each run searches for its own rate, so the p99 is comparable only in the second round. It was higher
-with the changes in all three; the later hedges are the suspected cause.
+with the changes in all three; the later hedges [were the cause](failover.md#hedges-during-a-pause).
 
 | | 900bfd96 | With the changes |
 | --- | --- | --- |

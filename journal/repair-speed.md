@@ -208,3 +208,18 @@ A cluster of beb1449a with 250,000 rows was rebuilt eight more times, node by no
 | Under load, MB/s | 17 when stopped, 17 when stopped, 77 | 241, 226, 228 |
 | Idle, MB/s | Not recorded twice, 494 | 560, 439, 418 |
 | Steal time, s | 0.6, 0.5, 14 | 0.2, 11, 0.3 |
+
+## Waiting for collections on an idle node
+
+The idle rate had fallen from 683 and 655 MB/s to the figures above. The guess was a slower host, but in between all background work had begun to [wait for collections](late-windows.md#design). A receiver allocates each chunk,
+so it collects about ten times per GB, and every transfer then slept for 30 to 60 ms, for requests that did not exist. A node now waits only if it has had a request in this second or the last. Reads of its term count too.
+
+One cluster was rebuilt again and again: 1.5 GB on a tmpfs, the receiver on 2 vCPUs of a busy machine, and both senders on 2 others. The cells are MB/s, in the order of the runs. The first two rebuilds of each series, beside the load's compactions, are omitted.
+
+| Series | Always waiting | Not waiting | Not yielding either |
+| --- | --- | --- | --- |
+| With switches; steal time not recorded | 316, 325, 320, 363, 355 | 363, 233, 404, 413, 409 | 377, 302, 400, 226, 409 |
+| With the rule; 0.4 s of steal time | 354, 322, 307, 275, 282, 325 | 379, 361, 298, 351, 341, 363, 304 | |
+
+The medians rise by 24 and 12%, with wide ranges. A receiver waited over 100 times per idle rebuild before, never with the rule, and 278 times under load. The yields cost nothing measurable and stay.
+**The target of 600 MB/s on 4 vCPUs has not been measured with this rule.** Compression is now over 40% of the receiver's CPU time.
