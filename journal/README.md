@@ -35,6 +35,7 @@ their time, and [the manual](../docs/README.md) describes today's. [bugs/](bugs)
 - [One overload controller per client process](client-overload.md)
 - [Detecting an overload by the work in its queue](excess-work.md)
 - [What makes a late window slow](late-windows.md)
+- [Ten minutes of load, and the causes of slow windows](long-runs.md)
 - [Bursts whose actions differ from the usual ones](mixed-traffic.md)
 - [Connections, handshakes and refusals over HTTP](http-overhead.md)
 - [HTTP work in rounds of the poller](idle-rounds.md)
