@@ -107,9 +107,33 @@ The gap of 731 ms and the refusals seemed to come from the new rule. They did no
 | This build | 45 | 197 | 763, 664, 1,076 | 4 |
 | beb1449a | 45 | 218 | 823, 1,005, 1,085 | 3 |
 
-The logs of two long gaps show one survivor losing the paused leader after 170 and 200 ms, and the other after 745 and 650 ms. That other node had itself resumed 1.3 s before. The probable cause is that a heartbeat
+The logs of two long gaps show one survivor losing the paused leader after 170 and 200 ms, and the other after 745 and 650 ms. That other node had itself resumed 1.3 s before. The first guess was that a heartbeat
 in flight counts its sender's own pause as a round trip, which lengthens the silence timeout for some seconds. That is the rule that keeps a starved node from starting elections, and it is unchanged.
 The refusals that came without a long gap were not traced.
+
+**The guess was wrong for these gaps.** A node's own pause extends its silence timeout from 200 ms to 1.6 s in two independent ways. Both are open.
+
+| | Cause | Temporary patch | Expected failure in `internal/storage/peer` | Detection time in the test: unpatched, patched |
+| --- | --- | --- | --- | --- |
+| Overload | `Monitor.observeLoad` takes one tick that is over 100 ms late for CPU starvation, and sets `IsOverloaded` for 2 s. A silent peer stays live until that clears, or for 1.6 s | `IsOverloaded = isShedding`, without `isStarved` | `OwnPauseCountsAsOverload` | 725, 175 ms |
+| Round trip | If a heartbeat is in flight, `recordHeartbeat` adds the pause to `PeakRoundTrip`, which decays only with answered heartbeats | Limit the sample to `(silentTicks + 1) * TickInterval` | `OwnPauseCountsAsRoundTrip` | 1,575, 175 ms |
+
+Each patch makes only its own test report that the issue is gone. The control, without the first pause, takes 175 ms. The unpatched times were identical in 100 runs, and in 100 with `-race`.
+
+Three idle storage processes then showed which cause applies. One was stopped for 0.7 s, and another after a delay. The table has the time until the resumed node logged the loss of the second, in ms, for three pauses each.
+The three clusters ran at once on 4 vCPUs. The node that was never stopped took 162 to 223 ms throughout.
+
+| Delay after the resumption | 1.0 s | 1.3 s | 1.6 s | 2.5 s |
+| --- | --- | --- | --- | --- |
+| Unpatched | 1,017, 1,009, 1,017 | 706, 720, 710 | 403, 423, 402 | 166, 163, 205 |
+| Round trip patch | 1,012, 1,023, 1,010 | 721, 704, 722 | 399, 406, 412 | 173, 209, 194 |
+| Overload patch | 186, 190, 204 | 185, 190, 201 | 176, 192, 187 | 174, 184, 221 |
+
+The time is 2 s minus the delay, which matches the 745 and 650 ms above, so the overload status is the cause. The round trip did not show in these runs: it needs a pause that starts with a heartbeat in flight.
+These runs measured detection, not the write gap, and do not explain why only 3 of the 45 earlier pauses had a long gap.
+
+Neither patch was kept. The overload patch only proves the cause: it removes the protection of a starved node against needless elections, and fails `TestPauseDuringSyncIsNoStall`. A fix has to distinguish one pause from
+continuing starvation, for example by requiring a second late tick. That is untried, and the round trip patch has not run under load.
 
 ## Limits
 
