@@ -141,3 +141,67 @@ of a busy machine. Seeds 301 and 302 had 16 vCPUs each. Steal time is that of th
 
 Seed 301 failed no action after the burst, and its baseline already had a window of 1.8 times its own p99. Neither it nor seed 302 was traced.
 `overload-paused-leader` with seed 33001 and no steal time had 1.8 times the others' p99, against a target of 1.5.
+
+## Seeds 301 and 210 again
+
+| Seed; vCPUs; commit | Steal, s | Recovery | Noise | Others: success, p99 ratio | Goodput | Refusal p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 301; 8; 5bd179a8 | 0.5 | 0 s | 1.50 | 100%, **2.05** | **0.71** | **189 ms** |
+| 301; 16; 0a7c652b | 0.6 | 0 s | 2.23 | 100%, **2.16** | 0.99 | 25 ms |
+| 210; 8; 5bd179a8 | 0.3 | 20 s | 1.24 | 100%, 0.99 | **0.85** | |
+| 210; 16; 0a7c652b | 0.6 | 0 s | 1.20 | 100%, **1.95** | **0.66** | |
+
+"Noise" is the worst window before the burst over the baseline's p99. Above 1.5, the recovery bound can fail without any burst.
+
+- **Seed 301** refuses nothing after its burst. On 8 vCPUs its p99 is about 5 ms, except for one stall of 30 to 60 ms about every 2 s. The sidecar, with 998 connections and one CPU, marked for 21 to 32 ms every 1.6 s, over half of it in assists.
+  That is about 1% of the time, so chance decides the p99 of a window. It is the probable cause of the earlier "never", which did not recur. It is not fixed.
+- **Seed 210** has a goodput below 0.9 because of the [strict target beside quiet tenants](overload-loop.md#goodput-against-the-quiet-tenants-latency). On 8 vCPUs the gateways held a queue target of 0.9 to 5.5 ms, against 7 to 11 without protection.
+  Its baseline alone takes three quarters of their CPU time, although it is 48% of the capacity.
+
+## Seeds 401 to 421
+
+These are all runs. The controller changed between them, partly because of what they showed, so **they are not 20 runs of one build**. Its last change is a1b67d2f.
+Rows with 16 vCPUs had an otherwise idle machine, two at a time. The others had 8 vCPUs of a busy one, of which all gateways share one, and those with an asterisk certainly or probably shared them with tests.
+None had a wrong answer. Bold figures miss a target. "CPU" is the percentage that gateways and storage used before the burst.
+
+| Seed | Commit; vCPUs | Steal, s | Recovery, s | Noise | CPU | Others: success, p99 ratio | Goodput | Other misses | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 401 | e3ffe77c; 8* | 0.3 | 0 | 1.07 | 56, 54 | 100%, **2.6** | 1.01 | | Miss |
+| 402 | e3ffe77c; 8* | 0.5 | 0 | 1.26 | 32, 41 | 100%, 0.96 | 4.93 | | Pass |
+| 403 | e3ffe77c; 8* | | | | | | | The preload timed out; a repetition took 10 s | Error |
+| 403 | 0a7c652b; 16 | 0.5 | **Never** | 1.64 | 67, 78 | (31%) | **0.73** | 5.2% timeouts; refusals 455 ms | Miss |
+| 404 | e3ffe77c; 8* | 0.6 | | | 73, 85 | 100% | **0.81** | | Invalid: baseline |
+| 405 | 0a7c652b; 16 | 0.6 | 0.25 | 1.26 | 62, 58 | 100%, **6.6** | 0.97 | | Miss |
+| 406 | 0a7c652b; 16 | 0.6 | 13 | 1.02 | 67, 39 | (100%, 2.6) | 0.93 | | Pass |
+| 407 | 0a7c652b; 16 | 0.6 | 0.5 | 1.06 | 51, 81 | (100%, 1.45) | 1.02 | | Pass |
+| 408 | 0a7c652b; 8 | 0.4 | 1.5 | 1.08 | 60, 80 | 99.95%, **11** | 0.98 | | Miss |
+| 409 | 0a7c652b; 8 | 0.4 | **Never** | 2.16 | 95, 94 | 100%, **1.9** | **0.69** | Refusals 1.6 s | Invalid: source lag |
+| 410 | 0a7c652b; 8 | 0.3 | **Never** | 1.71 | 61, 80 | 100%, **2.9** | **0.79** | | Miss |
+| 411 | 0a7c652b; 8* | 0.3 | 22 | 3.48 | 84, 90 | (92%) | 1.59 | | Pass |
+| 412 | 2528f900; 8 | 0.3 | 0 | 1.29 | 72, 97 | 100%, 0.99 | 1.55 | | Pass |
+| 413 | 2528f900; 8* | 0.3 | 0 | 1.12 | 81, 70 | 100%, 0.96 | 1.29 | 40% broken; 35% timeouts | Invalid: baseline |
+| 414 | 2528f900; 8* | 0.3 | 0 | Infinite | 15, 34 | **69%** | **0.80** | 11% timeouts; refusals 836 ms | Invalid: baseline |
+| 415 | 2528f900; 8* | 0.3 | **Never** | 1.28 | 80, 94 | (8.8%) | **0.15** | 12% broken; 1.2% timeouts; refusals 848 ms; concurrency 2.3 | Invalid: source lag |
+| 414 | a1b67d2f; 8* | 0.4 | 0 | Infinite | 29, 65 | 100%, 0.89 | **0.51** | 20% timeouts; refusals 836 ms | Invalid: baseline |
+| 416 | a1b67d2f; 8* | 0.2 | 0 | 1.26 | 98, 38 | 100%, **26** | **0.74** | 0.15% timeouts; refusals 154 ms | Miss |
+| 417 | a1b67d2f; 8* | 0.4 | 0 | 1.43 | 97, 47 | 100%, **5.9** | 0.95 | Refusals 11.5 ms | Miss |
+| 418 | a1b67d2f; 8* | 0.3 | 14.5 | 1.30 | 93, 36 | 100%, 1.44 | **0.79** | | Miss |
+| 419 | 2895b8f3; 8* | 0.3 | 8.5 | 1.06 | 49, 67 | 100%, **2.6** | 2.42 | Refusals 477 ms | Miss |
+| 420 | 2895b8f3; 8* | 0.3 | **Never** | 1.34 | 90, 36 | **99.5%**, **98** | **0.86** | 7.9% broken; 7.6% timeouts; refusals 1.1 s | Invalid: source lag |
+| 421 | 2895b8f3; 8* | 0.3 | **Never** | 1.26 | 94, 31 | (100%, 2.0) | 1.26 | | Miss |
+
+Of 15 valid runs, 12 met the recovery bound, 8 recovered within 2 s, and 5 met every target. **So the bound does not hold for every seed.**
+
+No late recovery of a valid run came from shedding. In each of them the last interval with over 1% of unsuccessful actions ended within 0.75 s of the burst, and later windows exceeded 1.5 times the baseline's p99.
+
+| Seeds | What was measured |
+| --- | --- |
+| 403, 410 | Their windows exceeded the bound before the burst too. In 410 storage went from 72 to 84% of its CPUs during the baseline, which was therefore better than the steady state |
+| 416, 417, 418, 421 | The baseline alone took 93 to 98% of the gateways' one CPU. In 417, p99 reached 733 ms 50 s after the burst with no refusal, while other tests ran |
+| 405, 416 | The onset: the others' p99 was 106 to 207 ms for 2 s in 405, and about 300 ms for 0.5 s in 416, and then mostly a third of that or less |
+| 401 | The others' p99 stayed at about twice its baseline, after 146 ms in the first interval |
+| 413 | Its Redis clients have a timeout of 440 ms, which they do not send. The actions' median reached 360 to 424 ms |
+| 414 | [A bug in the levels](bugs/cheap-burst-hides-in-spared-demand.md), now fixed. The burst's own timeouts and late refusals remain |
+| 415, 420 | HTTP pools of two idle connections kept the gateways' one CPU at 99%, while storage was 32 to 42% busy. In 415 refusals continued for 4 s after the burst |
+
+The other misses, among them those of seeds 408 and 419, were not traced.
