@@ -570,3 +570,89 @@ first 3 s of the burst and in the 3 s after the power loss, and 19 to 174 in its
 
 Not covered: faults of gateways and sidecars, packet loss, one-way partitions, the SDK's shedding for its own CPU, and the rest of the previous check's list.
 The stage count that the storage nodes estimated was not observed. No bug was planted in the servers.
+
+## The check at `2895b8f3`, with a shard key, the cache and the feed
+
+**A model that did not write the servers found no lost write and no wrong answer.** It wrote a new recorder and checker, which share no code with kvbench or the earlier checks and
+are not in the repository. All processes ran on one machine, without TLS. The check found five lesser defects, which are [below](#findings-of-this-check).
+
+### Method
+
+SDK, HTTP and Redis clients share 48 partitions of a namespace that has a shard key, two cached prefixes and a feed. Every value and every increment's delta is the ID of its write.
+A delete follows a put that only it can remove. So each change of the feed belongs to exactly one write.
+
+After the last fault the checker reads the whole feed, and takes it as each partition's serial order. It then builds one graph: a change precedes the next, a read lies between the change that it saw and
+the one that replaced it, and a step of a batch or pipeline follows the previous one. The record is linearizable if that graph has no cycle and no node must take effect after its response.
+That needs no search, and a wrong feed contradicts the reads. It is stricter than the promise, because it orders all keys of a partition.
+
+### Promises
+
+The counts are those of four runs, with 3, 5, 7 and 15 storage nodes and up to 21 gateways. They had 127 faults, 37 splits, 3 finished drains and 4.2 million recorded operations.
+
+| Page | Promise | Checks |
+| --- | --- | --- |
+| Brief, guarantees | An acknowledged write is applied; the final rows equal the feed's | 806,335; 33,404 |
+| | A read is current, and no key goes back | 2,037,433 rows |
+| | Versions increase, also across deletes and splits | 898,946 |
+| | A write applies at most once, and none that nobody sent | 809,437 |
+| | A later retry, with a native, UUIDv7 or opaque ID, returns the first result | 42,713 |
+| | A refusal is never applied; it has a retry hint | 452,673; 1,497,226 |
+| | A resolve or retry decides an unknown outcome; a fence holds | 3,595; 947 |
+| | A TTL ends no row early, and an expired row stays absent; it ends at most 2 s late | 129,556; 67,615 |
+| API, SDK | A write has exactly its effect and result, also an atomic batch, `MULTI` or a script | 809,183 |
+| | A condition succeeds or fails rightly | 22,502 |
+| | An SDK page, `HGETALL` and `HMGET` are snapshots | 67,630 |
+| | A batch keeps each key's order | 363,602 |
+| | Appends are in commit order, and a reader of the tail misses none | 32,528; 1,150,829 |
+| Redis | A pipeline keeps its order across partitions; `MGET` is atomic across them | 295,376; 15,422 |
+| Redis, SDK | What must follow a refused write is refused | 234,329 |
+| Gateway cache | A cached read is current, also while the prefixes change | 1,174,847 rows |
+| Change feed | Six live consumers, on three interfaces, get every change once and in order | 1,832,505 |
+| | A caught-up page has every earlier acknowledged write | 372,627 |
+| Continuous backup | A restore has a prefix of each partition, with every write acknowledged before `--at` and none started after it, within 2 ms | 576 scans of 12 restores |
+| Standby | It shows a prefix and never goes back; a switchover loses no row | 16,790; 20,694 |
+| Configuration | Partitions with one shard key keep their own rows and order | All of the above |
+
+The faults were SIGKILL, SIGTERM, a reboot and a pause of one node; a pause of two; the loss of all storage nodes or all gateways; an empty and an old disk; a kill, pause or partition of the first data shard's
+leader; partitions of a node, a gateway or a zone; a one-way partition; packet loss and resets; kills and pauses of sidecars; kills of the backup and replication workers; a drain; a tenant limit; a slow node; and bursts, also with a kill.
+Splits and changes of the cached prefixes overlapped them. Nine runs of earlier commits had 260 more faults. One of those used the race detector, and another's coverage showed that the pauses of cached keys,
+local shedding and the probes of passive gateways all ran.
+
+**The checker can fail.** It reported each of 37 errors that were planted, one at a time, in a correct record, under the expected promise. No bug was planted in the servers.
+
+### Findings of this check
+
+| Finding | Evidence | State |
+| --- | --- | --- |
+| A node that was cut off from all gateways was never evicted if only gateways outside the sample had traffic | With traffic on one of 45 gateways, writes still failed after 30 s in 3 of 4 runs. beb1449a took 1.2 s | Fixed: 2.2 s |
+| The first rule of reach let a minority of the actions overload a node in their second stage, and then refused them midway | 18%, 6% and 13% of them broke, against none before that rule | Fixed: none broke |
+| The SDK's own `unavailable` had no retry hint, as when no gateway answers | 289 times in one run | Fixed. The SDK's tests now require a hint of every refusal that they expect |
+| Concurrent scripts and pipelined commands can share a change, which has only each row's last value | 254 scripts had no change of their own | The page now says so. The checker requires their replies to lead from one sum to the next |
+| The pause of a hot cached key also delays the writes that a client has merged with it | Their p99 rose from 31 to 288 ms, and to 69 ms with the later pause | Open: `TestExpectedFailurePausedWriteDelaysMergedWrites` |
+
+### Other checks of that commit
+
+| Check | Result |
+| --- | --- |
+| Local shedding: 4,000 actions a second for the users of one of 9 nodes | 58% of their actions were refused and 3% of the others, all at the first request |
+| The same random Redis and HTTP writes, with purges, expiry, lists and type changes, in a cached and a plain namespace | No read differed in 4,682 steps |
+| `kvbench run faults`, seeds 73101 to 73103 | 56 faults each, and no wrong answer |
+| The 123 short reproduction scripts of earlier bugs | 121 pass. One shows the known second group. The other sends `SPLIT`, and passes with `SPLIT-TRANSACTIONS` |
+| A repair whose snapshot takes 31 minutes, at `8032ac6d` only | It finished without a restart |
+| `make test-upgrade` | It passes. It compares the value of every row of its workers, at most about 1,500, but no version |
+| A rolling upgrade from beb1449a under writes, with 360,000 rows and 900 Redis keys | No value, version or expiry time differed, also with each node stopped. 33,980 retries got their first results. A planted difference was reported |
+| The new TLS record layer, at an earlier commit: padding, small fragments, resumption, data behind `Finished`, ciphertext in single bytes | Python and OpenSSL got the right bytes. `TestPromisesOverSDKAndRedis` passed 14 faults over TLS |
+
+Not covered by the record: power loss, wrong clocks, full disks, TLS, the bounds after a burst, lists, `WATCH`, hash tags, purges, `trust-survivors`, promotion without the source, and the Python and Node packages.
+The backup's first base was nearly empty, so the restores came mostly from its log.
+
+### Changed tests
+
+| Change | As strict as before? |
+| --- | --- |
+| Three tests of an earlier controller were deleted (`f46bc651`) | Yes for supported releases: they tested deleted code for entry version 3. `cases_removal_test.go` now has the same three situations under versions 4 and 5 |
+| Go tests replaced `check_handshake_flood.py` (`7bfb056b`) | Almost. They caught four planted bugs of the host queue, and the script passed three times. They do not cover the CPU time of real handshakes on three ports |
+| The same commit changed the bounds of `TestPoolThatNamesNoActionsFinishesTheAdmittedOnes` | One is stricter (90% finish, from 85%) and one looser (two thirds may start, from a half) |
+| Go tests replaced `check_flood_delays_tenants.py` | Almost: their CPU is modelled. The script passed twice, with a p99 of 2.6 and 3.0 ms against 1.2 |
+| The test of the stall allowance | It had lost its check of the results, which is back |
+| Injected values replaced test hooks; the tests of the TLS buffers, pacing, lookups and HTTP rounds | Yes, by reading |
