@@ -2,6 +2,149 @@
 
 The raw runs behind [Benchmarks](../docs/benchmarks.md), with their commits, newest first.
 
+## v0.5.0 against v0.4.0
+
+The runs of a table alternated on an otherwise idle machine with 32 vCPUs, unless it names fewer cores. Each version had its own kvbench. A cell has the rounds in order, and no run had a wrong answer.
+
+### Throughput and latency at cbd28542
+
+The commands are those of [the manual](../docs/benchmarks.md#throughput-and-latency), with the seeds 990401 to 990403. **The host withheld CPU time in most runs.** Only the third pair on 3 nodes had under 1 s on both sides.
+
+| Saturated | Thousand calls/s | Server µs per call | Client µs per call | Steal time in 14 to 19 s |
+| --- | --- | --- | --- | --- |
+| v0.4.0, `chat`, 3 nodes | 888; 727; 1,227 | 18.0; 18.8; 15.4 | 5.4; 5.6; 4.7 | 47; 99; 0.6 |
+| `chat` | 980; 863; 1,299 | 17.3; 17.3; 14.9 | 4.8; 5.0; 4.4 | 41; 71; 0.3 |
+| `chat-declared` | 1,171; 1,039; 1,231 | 14.6; 15.4; 13.8 | 4.6; 4.9; 4.5 | 27; 46; 20 |
+| v0.4.0, `chat`, 24 nodes | 615; 739; 795 | 32.9; 29.2; 27.4 | 5.1; 4.9; 4.8 | 37; 12; 4.1 |
+| `chat` | 703; 813; 739 | 29.7; 27.4; 28.8 | 4.7; 4.6; 4.8 | 36; 2.2; 16 |
+| `chat-declared` | 875; 1,114; 1,010 | 20.4; 18.5; 19.0 | 4.9; 4.7; 4.8 | 117; 11; 33 |
+
+| `chat` at a fixed rate | Action p50, ms | Action p99, ms | Steal time, s |
+| --- | --- | --- | --- |
+| v0.4.0, 50 actions/s for 5 s | 14.8; 12.2; 13.3 | 23; 17; 20 | 7.0; 0.2; 6.3 |
+| v0.5.0 | 14.3; 14.5; 13.2 | 19; 19; 16 | 2.4; 3.6; 3.2 |
+| v0.4.0, 3,500 actions/s for 15 s | 379, in an invalid run; 97; 36 | 705; 319; 61 | 130; 89; 6.5 |
+| v0.5.0 | 147; 36; 27 | 295; 55; 41 | 134; 17; 0.2 |
+
+**The capacity searches failed.** That of v0.4.0 found 2,364 actions/s during 477 s of steal time. Those of `chat` and `chat-declared` on v0.5.0 were stopped after 260 s, while they confirmed about 2,400 and 2,300 actions/s at a p99 of 22 to 45 ms.
+The first had 671 s of steal time. The second had only 22 s, and its trials were not kept, so why it went so low is unknown. Fixed rates were then held for 60 s, once each, and every action succeeded:
+
+| | Actions/s | Action p50; p99, ms | Worst second's p99, ms | Server µs per call | Steal time, s |
+| --- | --- | --- | --- | --- | --- |
+| `chat-declared` | 4,500 | 39; 80 | 242 | 14.4 | 3.4 |
+| v0.4.0, `chat` | 4,200 | 49; 98 | 138 | 15.8 | 0.8 |
+| `chat` | 4,200 | 37; 63 | 85 | 15.6 | 0.6 |
+
+### `service`, one partition and the backends at f1a3b004
+
+The saturated runs had the seeds 990201 to 990203, and `service` had its scenario's 12 gateways and 400 clients. For the last two rows, v0.4.0's kvbench was changed to keep a user's settings, sessions and messages in one partition,
+which an application could already choose. That gains 13 to 17% on 24 nodes, about half of what the two declarations gain.
+
+| Saturated | Thousand calls/s | Server µs per call | Client µs per call | Steal time in 14 to 17 s |
+| --- | --- | --- | --- | --- |
+| v0.4.0, `service`, 24 nodes | 465; 477; 469 | 42.9; 40.7; 40.3 | 14.7; 14.8; 14.5 | 2.3; 12; 19 |
+| `service` | 472; 524; 511 | 41.7; 38.6; 38.9 | 14.1; 13.0; 13.2 | 8.7; 2.7; 9.4 |
+| `service-declared`, with 91 to 92% hits | 622; 677; 629 | 30.1; 27.8; 29.8 | 13.2; 12.3; 13.2 | 2.0; 0.5; 3.6 |
+| v0.4.0, `chat`, 24 nodes | 770; 759; 805 | 28.4; 29.0; 27.5 | 4.9; 5.0; 4.8 | 1.2; 3.2; 0.5 |
+| The same in one partition | 903; 856; 938 | 23.3; 24.4; 22.6 | 4.9; 5.2; 4.9 | 1.7; 8.3; 1.4 |
+| That on 3 nodes | 1,300; 1,138; 1,300 | 14.3; 15.6; 14.1 | 4.9; 5.3; 4.8 | 0.7; 11; 7.3 |
+
+Each version's servers, packages and example backends ran under v0.5.0's `test/chat`, with phases of 3 s. No action was broken, and steal time was at most 0.1 s.
+At the low rate, v0.5.0's median action is slower in every pair, by 0.4 to 4.7 ms, and its storage nodes take 4 to 13% more CPU time. That was not profiled.
+
+| | p50 at 150 actions/s, ms | p99, ms | Storage CPU per action, ms | Goodput at 2,000 actions/s |
+| --- | --- | --- | --- | --- |
+| Python, v0.4.0 | 19.4; 22.0; 20.9 | 35; 42; 31 | 3.4; 3.7; 3.4 | 622; 578; 529 |
+| Python, v0.5.0 | 24.1; 22.4; 22.7 | 52; 37; 40 | 3.8; 3.8; 3.8 | 701; 677; 697 |
+| Node, v0.4.0 | 22.5; 22.7; 21.0 | 44; 43; 37 | 3.7; 3.7; 3.5 | 482; 641; 563 |
+| Node, v0.5.0 | 25.1; 26.2; 24.7 | 50; 48; 45 | 4.0; 4.1; 4.0 | 556; 618; 849 |
+
+### Peers at 45ffa946
+
+`peers-short` with `--rate 7000`, the seeds 990101 to 990103, a growth factor of 1.2, a precision of 6% and 12 Valkey shards, which were the fastest in [an earlier search](peers.md#capacity-on-32-vcpus).
+Each rate held for only 5 s. v0.4.0 ran the same search without the peers, just before.
+
+| Store | Actions/s | Server µs per call | Steal time, s |
+| --- | --- | --- | --- |
+| v0.4.0 | 4,451; 6,688; 6,688 | 12.3; 9.2; 9.0 | 38; 0.5; 0.4 |
+| v0.5.0 | 4,645; 7,668; 7,223 | 11.2; 8.7; 9.4 | 48; 1.2; 0.7, with the peers' searches |
+| etcd 3.7.4 | 803; 963; 803 | 36; 32; 36 | |
+| `valkey_best` | 2,995; 4,051; 3,698 | 7.7; 6.2; 7.6 | |
+
+Every trial of v0.4.0 at 7,000 actions/s was invalid, so its generator may have set its limit. That generator took 2.7 µs per call, and the new one 2.3.
+
+### Frames and idle memory
+
+These ran once each on 2 cores, with one gateway, 400 users and 40 actions/s for 15 s. The declared workloads had 110 s of warm-up. v0.4.0 has no counter of frames,
+and an instrumented build of it had counted 132 for `chat` and 267 for `service` on 3 nodes, and 266 and 489 on 48.
+
+| Workload | Frames per action, 3 nodes | 24 nodes | Cache hit ratio | The same frames with 4 gateways, 3 s of warm-up and 20 actions/s | Its hit ratio |
+| --- | --- | --- | --- | --- | --- |
+| `chat` | 122 | 225 | | 120; 222 | |
+| `chat-declared` | 85 | 85 | 0.99 | 93; 126 | 0.57; 0.53 |
+| `service` | 180 | 314 | | 182; 306 | |
+| `service-declared` | 156 | 153 | 0.99 | 151; 182 | 0.84; 0.85 |
+
+`chat-declared` on 24 nodes first took 92 frames with a hit ratio of 0.90, which was [a bug](bugs/idle-groups-lose-their-pairs.md). Only the cell with 85 was measured after its fix.
+
+Three gateways of `kvgate dev`, 25 s after their start, had 29.1 to 29.4 MiB resident with 3 storage nodes, and 30.2 to 30.7 with 24. Those of v0.4.0 had 27.3 to 27.7 and 28.2 to 28.7.
+Only 4.4 to 5.7 MiB of that is anonymous memory, so the growth is in the executable's pages.
+
+### Each feature through each interface
+
+A program drove `kvgate dev` with 2 gateways through the Go SDK, net/http, go-redis and the CLI, and checked the number of rows in each answer. All processes shared 2 cores, so the times include the client's decoding.
+A cell has the median of three runs in ms. Each run repeated an operation 3 to 21 times and took its median, but purged only once. The CLI needs about 10 ms to start.
+
+| Operation | SDK | HTTP | Redis | CLI |
+| --- | --- | --- | --- | --- |
+| Put of 16 B | 0.9 | 1.1 | 1.3 | 13 |
+| The same in a cached prefix | 2.0 | 2.3 | 2.4 | 12 |
+| Get of 16 B | 0.3 | 0.4 | 0.4 | 13 |
+| The same in a cached prefix | 0.3 | 0.4 | 0.4 | 10 |
+| Put of 4 MiB | 64 | 58 | 132 | 95 |
+| Get of 4 MiB | 13 | 13 | 21 | 54 |
+| Append of 16 B; of 4 MiB | 1.0; 78 | 1.2; 56 | | 11; 100 |
+| 1,000 appends to one prefix; 10,000 | 8.7; 136 | 15; 154 | | |
+| Puts to 1,000 partitions; to 10,000 | 5.1; 54 | 5.9; 50 | 28; 445 | |
+| The same in a cached prefix | 11; 40 | 9.8; 51 | 23; 500 | |
+| Gets from 1,000 partitions; from 10,000 | 2.2; 27 | 3.3; 15 | 4.1; 57 | |
+| An atomic batch with 1 check; with 999 | 1.1; 2.7 | 1.0; 3.2 | | |
+| Scan of 100 rows; 20,000; 200,000 | 0.7; 18; 208 | 0.9; 50; 618 | 0.8; 33; 347 | 13; 74; 688 |
+| Listing 100 of 20,000 partitions; 200,000 of 240,000 | 32; 389 | 26; 443 | 57; 853 | 36; 430 |
+| A partition's feed with 100 mutations; 20,000; 200,000 | 0.5; 31; 325 | 1.1; 79; 878 | 1.0; 67; 691 | 14; 99; 1,080 |
+| A namespace's feed with 200; 40,000; 400,000 | 1.5; 69; 715 | 2.1; 152; 2,109 | | 13; 209; 1,759 |
+| The feed of an unchanged partition, past those 400,000 | 0.8 | 0.9 | 0.7 | 14 |
+| Purge of 100 rows; of 200,000 | 1.4; 14 | 1.6; 21 | 1.5; 23 | 11; 26 |
+
+The bulk commands exist only in the CLI. These are seconds from one run at 41d0bee7, with a second cluster on the same 2 cores as the standby. Rows have 100 random letters and a partition each, except in the last two columns.
+
+| Command | 100 rows | 40,000 | 400,000 | 400,000 in one partition | 100 rows of 1 MB |
+| --- | --- | --- | --- | --- | --- |
+| `import` | 0.02 | 0.67 | 6.5 | 19 | 2.6 |
+| The same again, beside `replicate` and a continuous backup | 0.02 | 1.3 | 15 | 17 | 5.6 |
+| `export` | 0.02 | 0.17 | 1.1 | 1.9 | 1.5 |
+| `compare` | 0.04 | 0.75 | 9.5 | 12 | 3.0 |
+| `backup` | 0.05 | 0.17 | 1.2 | 7.3 | 1.4 |
+| `restore` | 0.06 | 0.41 | 3.5 | 5.7 | 1.9 |
+| `restore --at`, with a log that overwrites every row | 0.08 | 0.97 | 9.9 | 10 | 2.4 |
+| `replicate`, until the standby is readable | 0.11 | 0.65 | 5.0 | 5.9 | 3.2 |
+| The standby's lag at the end of the second import | 0.11 | 0.52 | 0.39 | 0.21 | 0.12 |
+| `promote` | 0.06 | 0.08 | 0.06 | 0.12 | 0.09 |
+| `namespace drop` | 0.04 | 0.05 | 0.05 | 0.04 | 0.06 |
+| `usage` | 0.31 | 0.32 | 0.53 | 0.61 | 1.4 |
+
+**The worst gaps:**
+
+1. A Redis pipeline of writes across 10,000 partitions takes 8 to 13 times as long as the SDK's batch. It keeps [the order of the connection](redis-ordering.md), which the batch does not promise.
+2. In one run of `kvbench run width`, a scan of 4 MiB values took 3 to 9 times as long over HTTP as through the SDK, and a batch of 100 gets of 64 KiB 4 times. Those responses are JSON with base64. The run had no failed case,
+   and its other gaps above 4 times were single samples of calls that take a millisecond.
+3. `restore --at` took 5 to 8 times as long as a plain restore from 200,000 rows on. That was [a bug](continuous-backup.md#measurements), and the table is from after its fix.
+4. An import into one partition takes three times as long as one into many, 16 and 19 s in two runs, and the command's own CPU time is the same. The backup of that partition took 2.3 and 7.3 s. Neither was profiled.
+5. Feeds and scans of small rows take about three times as long over HTTP and in the CLI as through the SDK.
+6. A listing costs as much as the partitions that it passes, whatever its prefix selects.
+
+No other time grew much faster than its input. The largest growth for ten times the input was 16 times, for appends and for the Redis pipeline, and 22 times for that pipeline in a cached prefix.
+
 ## Up to commit 8032ac6d
 
 This is the manual's page of benchmarks as it was at that commit.
