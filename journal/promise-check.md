@@ -637,6 +637,7 @@ local shedding and the probes of passive gateways all ran.
 | Local shedding: 4,000 actions a second for the users of one of 9 nodes | 58% of their actions were refused and 3% of the others, all at the first request |
 | The same random Redis and HTTP writes, with purges, expiry, lists and type changes, in a cached and a plain namespace | No read differed in 4,682 steps |
 | `kvbench run faults`, seeds 73101 to 73103 | 56 faults each, and no wrong answer |
+| The simulation on 2,000 new seeds: 700 plain, 700 with a shard key, the cache and the feed, 400 without the feed, and 200 with a standby | All passed |
 | The 123 short reproduction scripts of earlier bugs | 121 pass. One shows the known second group. The other sends `SPLIT`, and passes with `SPLIT-TRANSACTIONS` |
 | A repair whose snapshot takes 31 minutes, at `8032ac6d` only | It finished without a restart |
 | `make test-upgrade` | It passes. It compares the value of every row of its workers, at most about 1,500, but no version |
