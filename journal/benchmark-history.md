@@ -6,6 +6,11 @@ The raw runs behind [Benchmarks](../docs/benchmarks.md), with their commits, new
 
 The runs of a table alternated on an otherwise idle machine with 32 vCPUs, unless it names fewer cores. Each version had its own kvbench. A cell has the rounds in order, and no run had a wrong answer.
 
+### Bursts at 4256aaca
+
+[The manual](../docs/benchmarks.md#bursts) has these runs of `burst --rate 1534`, with the seeds 990501 to 990503. Steal time was 1.0, 1.1 and 1.2 s for v0.5.0, and 3.1, 1.0 and 1.4 s for v0.4.0. No run had an election or a failed action.
+**The third run of v0.5.0 missed the recovery bound on a quiet host.** Its p99 from 30 to 60 s after the burst was 1.17 times the baseline, so the windows above the bound of 40 ms were few. Its timeline was not kept, and their cause is unknown.
+
 ### Throughput and latency at cbd28542
 
 The commands are those of [the manual](../docs/benchmarks.md#throughput-and-latency), with the seeds 990401 to 990403. **The host withheld CPU time in most runs.** Only the third pair on 3 nodes had under 1 s on both sides.
