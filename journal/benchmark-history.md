@@ -11,6 +11,14 @@ The runs of a table alternated on an otherwise idle machine with 32 vCPUs, unles
 [The manual](../docs/benchmarks.md#bursts) has these runs of `burst --rate 1534`, with the seeds 990501 to 990503. Steal time was 1.0, 1.1 and 1.2 s for v0.5.0, and 3.1, 1.0 and 1.4 s for v0.4.0. No run had an election or a failed action.
 **The third run of v0.5.0 missed the recovery bound on a quiet host.** Its p99 from 30 to 60 s after the burst was 1.17 times the baseline, so the windows above the bound of 40 ms were few. Its timeline was not kept, and their cause is unknown.
 
+### Slow nodes and rebuilds at 4256aaca
+
+The slow-node scenarios ran with `--rate 1500 --duration 2s`, so without the recovery check, and not on v0.4.0. Every action succeeded. p99 over the baseline was 1.31 and 1.16 for `starved-node`, 1.49 for `delayed-node`,
+1.22 for `lossy-node`, 1.69 for `unreachable-node` and 1.10 for `throttled-gateway`, which has a fixed rate. Steal time was 0.1 to 3.4 s.
+
+[Scaling](../docs/scaling.md#with-cpus-of-their-own) has the three alternating pairs of `rebuild --users 18000 --rate 500 --duration 6s`, all driven by v0.5.0's kvbench, with under 1 s of steal time each.
+The third idle rebuild of v0.5.0 sent 3.1 GB where the others sent 2.3, so its 572 MB/s overstate it: that is 427 MB/s of 2.3 GB. The cause is unknown. An earlier build had given 560, 439 and 418 MB/s idle, and 241, 226 and 228 under load, on another machine.
+
 ### Throughput and latency at cbd28542
 
 The commands are those of [the manual](../docs/benchmarks.md#throughput-and-latency), with the seeds 990401 to 990403. **The host withheld CPU time in most runs.** Only the third pair on 3 nodes had under 1 s on both sides.
